@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import shutil
 import tarfile
 import time
 from contextlib import closing
@@ -14,8 +15,12 @@ from msgspec.structs import replace
 
 from parallax_walk.adapter.codec import decode_weights
 from parallax_walk.admin.authority import Authority
+from parallax_walk.admin.training_check import check_budget_files, open_site_budget
+from parallax_walk.config.keys import load_private_key
+from parallax_walk.config.loading import load_node_config
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.config.signed_manifest import decode_unverified_manifest, sign_manifest
 from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.notes.store import NoteStore
 from parallax_walk.protocol.rejoin import Continuity
@@ -166,3 +171,44 @@ def test_cluster_resumes_without_losing_a_saved_update(expected, tmp_path):
     assert records[-1].generation == 1
     for path, stored in stored_histories.items():
         check_upgraded_history(PrivacyBudget(path).files.read_history(), stored)
+
+
+NO_EVIDENCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="resembles a new site")
+
+
+@pytest.mark.parametrize("expected", ["0_4_0"], indirect=True)
+@pytest.mark.parametrize("has_new_manifest", [False, pytest.param(True, marks=NO_EVIDENCE)])
+def test_site_restored_to_its_legacy_enrolment_needs_a_declaration(
+    expected, tmp_path, has_new_manifest
+):
+    private_manifest = Authority(tmp_path / "authority").load_manifest()
+    signed = (tmp_path / "authority/manifests/00000001.json").read_bytes()
+    if has_new_manifest:
+        ca_key = load_private_key(tmp_path / "authority/ca.key")
+        signed = sign_manifest(decode_unverified_manifest(signed), ca_key)
+    for directory in (tmp_path / "sites").iterdir():
+        for name in ("state", "run"):
+            shutil.rmtree(directory / name)
+        for path in (*directory.glob("privacy-budget.*"), directory / "manifest.json"):
+            path.unlink()
+        (directory / "manifest.json").write_bytes(signed)
+    cluster = StoredCluster(tmp_path)
+
+    def read_history():
+        config = load_node_config(cluster.get_config_path("s000"))
+        return open_site_budget(config, private_manifest).files.read_history()
+
+    async def run_first_exchange():
+        try:
+            await cluster.start_nodes()
+            await cluster.wait_until(lambda: read_history().run_id, "a budget run")
+        finally:
+            await cluster.stop_nodes()
+
+    asyncio.run(run_first_exchange())
+    history = read_history()
+    assert history.legacy_recovery_run_id > history.verified_run_id
+    config = load_node_config(cluster.get_config_path("s000"))
+    notes = replace(config.notes, privacy_budget_file=str(tmp_path / "unused.sqlite"))
+    config = replace(config, notes=notes, state_directory=str(tmp_path / "unused"))
+    assert "declare-budget` once" in str(check_budget_files(config, private_manifest).error)

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.config.signed_manifest import is_legacy_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.storage.layout import has_legacy_state
@@ -52,7 +53,10 @@ def check_budget_files(config: NodeConfig, manifest: Manifest) -> BudgetStatus:
 
 
 def _has_legacy_state(config: NodeConfig) -> bool:
-    """Return False for an unreadable database, which other checks report."""
+    """Return False for an unreadable file, which other checks report."""
+    with contextlib.suppress(OSError, ParallaxError):
+        if is_legacy_manifest(Path(config.manifest_file).read_bytes()):
+            return True
     directory = Path(config.state_directory)
     if (directory / DATABASE_NAME).exists():
         with contextlib.suppress(ParallaxError):

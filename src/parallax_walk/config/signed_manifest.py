@@ -61,6 +61,12 @@ def decode_unverified_manifest(signed: bytes) -> Manifest:
     return _decode_manifest(_decode_envelope(signed)[1])
 
 
+def is_legacy_manifest(signed: bytes) -> bool:
+    """Return whether a release before 0.5.0 signed it. `sign_manifest` writes every field."""
+    fields = msgspec.json.decode(_decode_envelope(signed)[1], type=dict[str, msgspec.Raw])
+    return "initial_training" not in fields
+
+
 def _decode_envelope(signed: bytes) -> tuple[bytes, bytes]:
     """Return the signature and the JSON text that it covers."""
     if len(signed) > MAX_SIGNED_MANIFEST_BYTES:

@@ -46,7 +46,13 @@ class BudgetBackup:
     Create it before `site` starts, whose first write replaces the evidence of a restore.
     """
 
-    def __init__(self, budget: PrivacyBudget, site: SiteEngine, run_job: JobRunner) -> None:
+    def __init__(
+        self,
+        budget: PrivacyBudget,
+        site: SiteEngine,
+        run_job: JobRunner,
+        has_legacy_manifest: bool = False,
+    ) -> None:
         self._budget = budget
         self._context = site.context
         self._replica = site.replica
@@ -58,7 +64,8 @@ class BudgetBackup:
         if self._pending_restore:
             self._replica.writer.set_value(PENDING_RESTORE_KEY, self._pending_restore.value)
         self._has_legacy_state = bool(store.read_value(LEGACY_STATE_KEY))
-        if has_legacy_state(store.read_value):
+        # After a restore of its enrolment, only manifest_file shows that the site may have run.
+        if has_legacy_manifest or has_legacy_state(store.read_value):
             self._has_legacy_state = True
             self._replica.writer.set_value(LEGACY_STATE_KEY, b"1")
         self._exchange = BudgetExchange(budget, store.continuity, self._pending_restore)

@@ -13,6 +13,7 @@ from pathlib import Path
 import uvloop
 
 from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.config.signed_manifest import is_legacy_manifest
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.node.asyncio_host import AsyncioHost, open_store
@@ -80,7 +81,12 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         config = add_budget_copies(config, manifest.genesis.hash)
         consent = Consent(config, record_enrolment(config))
         trainer_client = TrainerClient(config, manifest.model, site.request_poll)
-        backup = BudgetBackup(open_budget(config.notes), site, host.clock.start_daemon_job)
+        backup = BudgetBackup(
+            open_budget(config.notes),
+            site,
+            host.clock.start_daemon_job,
+            is_legacy_manifest(signed_manifest),
+        )
         backup.on_restore = trainer_client.clear_refusal
         host.trainer = WorkerTrainer(
             trainer_client, host.clock, consent, manifest, backup, RemovalMonitor(config.notes)
