@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import shutil
+import sqlite3
 import tarfile
 import time
 from contextlib import closing
@@ -27,7 +28,7 @@ from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.storage import layout
 from parallax_walk.storage.ledger_reader import read_ledger, read_manifests
 from parallax_walk.storage.marker_files import MARKER_NAME
-from parallax_walk.storage.state_directory import StateDirectory
+from parallax_walk.storage.state_directory import StateDirectory, ensure_store_id
 from parallax_walk.testbed.cluster.consortium import SCENARIO_FILE_NAME
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import Scenario
@@ -177,9 +178,12 @@ NO_EVIDENCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="rese
 
 
 @pytest.mark.parametrize("expected", ["0_4_0"], indirect=True)
-@pytest.mark.parametrize("has_new_manifest", [False, pytest.param(True, marks=NO_EVIDENCE)])
+@pytest.mark.parametrize(
+    ("has_new_manifest", "has_state_directory"),
+    [(False, False), (True, True), pytest.param(True, False, marks=NO_EVIDENCE)],
+)
 def test_site_restored_to_its_legacy_enrolment_needs_a_declaration(
-    expected, tmp_path, has_new_manifest
+    expected, tmp_path, has_new_manifest, has_state_directory
 ):
     private_manifest = Authority(tmp_path / "authority").load_manifest()
     signed = (tmp_path / "authority/manifests/00000001.json").read_bytes()
@@ -192,6 +196,12 @@ def test_site_restored_to_its_legacy_enrolment_needs_a_declaration(
         for path in (*directory.glob("privacy-budget.*"), directory / "manifest.json"):
             path.unlink()
         (directory / "manifest.json").write_bytes(signed)
+        if has_state_directory:
+            ensure_store_id(directory / "state")
+            with closing(sqlite3.connect(directory / "state/state.db")) as database:
+                database.execute("PRAGMA user_version = 2")
+    if has_state_directory:
+        shutil.copytree(tmp_path / "sites/s000/state", tmp_path / "unused")
     cluster = StoredCluster(tmp_path)
 
     def read_history():

@@ -12,7 +12,7 @@ from parallax_walk.config.signed_manifest import is_legacy_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.storage.layout import has_legacy_state
-from parallax_walk.storage.ledger_reader import read_value
+from parallax_walk.storage.ledger_reader import is_legacy_directory, read_value
 from parallax_walk.storage.state_directory import DATABASE_NAME
 from parallax_walk.training.contribution import (
     BudgetStatus,
@@ -60,7 +60,9 @@ def _has_legacy_state(config: NodeConfig) -> bool:
     directory = Path(config.state_directory)
     if (directory / DATABASE_NAME).exists():
         with contextlib.suppress(ParallaxError):
-            return has_legacy_state(partial(read_value, directory))
+            return is_legacy_directory(directory) or has_legacy_state(
+                partial(read_value, directory)
+            )
     return False
 
 

@@ -35,7 +35,7 @@ class ExchangeRequest(NamedTuple):
     has_lost_state: bool = False
     # The generation of the newest recovery by a release before 0.5.0, or 0.
     legacy_generation: int = 0
-    # Whether a release before 0.5.0 ran on the state directory, or signed its manifest_file.
+    # Whether a release before 0.5.0 created the state directory, or signed its manifest_file.
     has_legacy_state: bool = False
 
 

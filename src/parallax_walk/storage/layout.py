@@ -23,7 +23,7 @@ INVENTORY_KEY = "weight_inventory"
 MANIFEST_KEY = "manifest"
 # The removed sites in the last manifest that a release before 0.5.0 stored, or 0 without one.
 UPGRADE_REMOVED_COUNT_KEY = "upgrade_removed_count"
-# Has a value if a release before 0.5.0 ran on the state directory, or signed its manifest_file.
+# Has a value if a release before 0.5.0 created the state directory, or signed its manifest_file.
 LEGACY_STATE_KEY = "legacy_state"
 # A RestoreEvidence, or no bytes once the privacy budget files have recorded it.
 PENDING_RESTORE_KEY = "pending_restore"

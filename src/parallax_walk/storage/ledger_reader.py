@@ -17,6 +17,7 @@ from parallax_walk.storage import layout
 from parallax_walk.storage.state_directory import (
     BLOB_DIRECTORY_NAME,
     DATABASE_NAME,
+    STATE_FORMAT_VERSION,
     check_format_version,
     decode_row,
 )
@@ -52,6 +53,14 @@ def read_manifests(state_directory: Path) -> list[bytes]:
 def read_value(state_directory: Path, key: str) -> bytes | None:
     rows = _run_query(state_directory, "SELECT key, value FROM state WHERE key = ?", key)
     return dict(rows).get(key)
+
+
+def is_legacy_directory(state_directory: Path) -> bool:
+    """Return whether a release before 0.5.0 created `state_directory`."""
+    rows = list(_run_query(state_directory, "PRAGMA user_version"))
+    return any(version < STATE_FORMAT_VERSION for (version,) in rows) or bool(
+        read_value(state_directory, layout.LEGACY_STATE_KEY)
+    )
 
 
 def read_fork(state_directory: Path) -> Fork | None:

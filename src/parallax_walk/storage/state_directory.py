@@ -349,6 +349,9 @@ class StateDirectory:
         query = "SELECT store_id, ledger_end, write_count FROM identity"
         self.store_id, self._ledger_end, self._write_count = database.execute(query).fetchone()
         if 0 < version < STATE_FORMAT_VERSION:
+            with database:
+                row = append_checksum(layout.LEGACY_STATE_KEY, b"1")
+                database.execute("REPLACE INTO state VALUES (?, ?, ?)", row)
             # The stored rows stay as they are. An older release could not read the new ones.
             database.execute(f"PRAGMA user_version = {STATE_FORMAT_VERSION}")
         self._count_descriptor = os.open(self._path / WRITE_COUNT_NAME, os.O_WRONLY)
