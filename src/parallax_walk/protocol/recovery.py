@@ -94,13 +94,20 @@ def create_recovery_entry(
         if source.update_count > published.update_count:
             # The review predates `source`, and its baseline would admit much worse versions.
             review = replace(review, baseline=source, verified=None, baseline_regret=0.0)
-        if source.step <= parent.step:
+            review = replace(review, best=_select_best(review, versions, source.loss_source))
+        if not _is_beyond_record(source, parent):
             targets = [item for item in versions if item.weights_hash == dropped_target_hash]
             source = max(targets, key=lambda item: item.step, default=source)
         is_paced = review.next_measurement_step and source == published
         next_step = step_offset + get_update_count(review.next_measurement_step, parent.step_offset)
         review = replace(review, next_measurement_step=next_step if is_paced else 0)
-        published = replace(source, step=step_offset + source.update_count, step_offset=step_offset)
+        published = replace(
+            source,
+            step=step_offset + source.update_count,
+            step_offset=step_offset,
+            # The walk's time continues from `parent`, and the next publication waits for it.
+            walk_time_ms=min(source.walk_time_ms, parent.walk_time_ms),
+        )
         versions = [*versions, published]
         is_published = weights.weights_hash == published.weights_hash
         step = max(step_offset + weights.update_count, published.step + (not is_published))
@@ -148,9 +155,26 @@ def is_order_obsolete(point: RecoveryPoint, is_target_kept: bool) -> bool:
     """
     parent, weights = point.parent.record, point.weights
     is_beyond_ledger = weights.weights_hash != parent.weights_hash and (
-        weights.step > parent.step or not parent.has_walk_started
+        _is_beyond_record(weights, parent) or not parent.has_walk_started
     )
     return is_beyond_ledger or not is_target_kept
+
+
+def _is_beyond_record(item: Version | WeightLabel, record: Record) -> bool:
+    """After a recovery from older backups, `record` has a higher step and fewer updates."""
+    return item.step > record.step or item.update_count > record.update_count
+
+
+def _select_best(review: Review, versions: Sequence[Version], source: str | None) -> Version | None:
+    """Return `review.best`, unless it is lost or a loss on `source` is lower beyond both errors."""
+    bounds = {
+        item: item.held_out_loss + (-1 if item == review.best else 1) * (item.loss_error or 0.0)
+        for item in (review.best, review.initial, *versions)
+        if item and source and item.loss_source == source and item.held_out_loss is not None
+    }
+    if review.best is not None and review.best not in bounds:
+        return review.best
+    return min(bounds, key=bounds.__getitem__, default=None)
 
 
 def describe_recovery(record: Record) -> str:
