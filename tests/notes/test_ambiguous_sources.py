@@ -241,13 +241,10 @@ def test_every_format_names_the_same_patient(tmp_path):
         "e.json": json.dumps({"resourceType": "Bundle", "entry": bundle}).encode(),
         "f.parquet": encode_table([{"meta": {"ward": "x", "subject_id": 42.0}, "text": "g"}]),
     }
+    # A later run would ask about b.jsonl, which differs from a.csv only in its patient column.
+    (tmp_path / "b.jsonl").write_bytes(sources["b.jsonl"])
+    run_prepare(tmp_path, "a.csv", sources["a.csv"], tmp_path / "b.jsonl", "--held-out-fraction=0")
     for name, content in sources.items():
-        if name == "b.jsonl":
-            for line, column in zip(
-                content.splitlines(), ("patient_id", "patient.id"), strict=True
-            ):
-                options = [f"--patient-column={column}", "--held-out-fraction=0"]
-                run_prepare(tmp_path, name, line, *options)
         assert run_prepare(tmp_path, name, content, "--held-out-fraction=0")["error"] is None
     assert read_units(tmp_path)["training"] == [set("abcdefg"), {"other"}]
 

@@ -392,6 +392,17 @@ def test_status_field_renamed_within_one_file_is_asked_about(tmp_path, value):
     assert run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), *STATUS_OPTIONS)["error"]
 
 
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize("status", ["", "N"])
+def test_status_field_renamed_beside_a_current_status_is_asked_about(tmp_path, status, step):
+    options = [*STATUS_OPTIONS, "--current-status=N"]
+    records = [build_record(1, deleted=status), build_record(2, removed="Y")]
+    report = run_prepare(tmp_path, "a.jsonl", encode_json_lines(records[::step]), *options)
+    assert "--status-column" in (report["error"] or "")
+    records[1]["deleted"] = None
+    assert run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), *options)["error"] is None
+
+
 def test_known_flag_is_not_taken_for_a_renamed_status(tmp_path):
     first = [build_record(1, signed="Y", deleted=None), build_record(2, signed="Y", ward="a")]
     for records in (first, [build_record(3, signed="Y", room=1), build_record(1, deleted="Y")]):
@@ -751,6 +762,45 @@ def test_similar_sources_alternate_after_one_answer(tmp_path, content, option, c
 def test_other_changes_of_default_columns_ask(tmp_path, record):
     run_unanswered(tmp_path, "a.jsonl", encode_json_lines([build_record(1)]))
     assert run_unanswered(tmp_path, "a.jsonl", encode_json_lines([record]))["error"]
+
+
+@pytest.mark.xfail(strict=True, reason="a name that any source of the prefix has is accepted")
+def test_patient_column_that_takes_the_name_of_another_source_asks(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "a"))
+    run_unanswered(tmp_path, "b.csv", b"patient_id,document_id,text\n2,2,b\n")
+    report = prepare_rows(tmp_path, (7, 3, "c"), header=("patient_id", "note_id", "text"))
+    assert "--patient-column" in (report["error"] or "")
+
+
+@pytest.mark.xfail(strict=True, reason="a second source without identifiers has the same rows")
+@pytest.mark.parametrize("has_second_source", [False, True])
+def test_lost_identifier_column_asks_despite_a_new_column_or_source(tmp_path, has_second_source):
+    run_prepare(tmp_path, "a.csv", b"mrn,note_id,text\n1,1,a\n")
+    content = b"mrn,ward,text\n1,x,amended\n"
+    if has_second_source:
+        run_prepare(tmp_path, "b.csv", b"mrn,text\n2,b\n", "--note-id-column=")
+        content = b"mrn,text\n1,amended\n"
+    report = run_prepare(tmp_path, "a.csv", content)
+    assert "--note-id-column" in (report["error"] or "")
+
+
+def test_json_file_with_two_patient_names_has_a_remedy(tmp_path):
+    records = [build_record(1), {"patient_id": 2, "note_id": 2, "text": "n2"}]
+    run_unanswered(tmp_path, "a.jsonl", encode_json_lines(records[:1]))
+    report = run_unanswered(tmp_path, "a.jsonl", encode_json_lines(records))
+    assert "only the objects that have 'patient_id'" in report["error"]
+    content = encode_json_lines(records[1:])
+    assert not run_unanswered(tmp_path, "b.jsonl", content, "--patient-column=patient_id")["error"]
+    assert run_unanswered(tmp_path, "a.jsonl", None)["error"] is None
+    assert sorted(read_all_notes(tmp_path)) == ["n1", "n2"]
+
+
+@pytest.mark.parametrize("fields", [{"mrn": 1}, {"Patient_ID": 1}, {"patient": {"id": 1}}])
+def test_object_with_only_an_identifier_does_not_rename_the_patient_column(tmp_path, fields):
+    record = fields | {"note_id": 1, "text": "a"}
+    for records in ([record], [record, {"note_id": 2}], [{"note_id": 2}, record]):
+        assert run_unanswered(tmp_path, "a.jsonl", encode_json_lines(records))["error"] is None
+        assert read_all_notes(tmp_path) == ["a"]
 
 
 def prepare_status_lines(tmp_path, *lines, options=()):

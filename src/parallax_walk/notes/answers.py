@@ -84,8 +84,8 @@ class Answers:
         # and those that occur in an earlier table or in an object with the status field.
         self.status_candidates: set[str] = set()
         self.non_status_names: set[str] = set()
-        # Whether a JSON object of this run has a null status, which a sparse export would omit.
-        self.has_null_status = False
+        # Whether a JSON object of this run has an explicit status that is null or means current.
+        self.has_current_status = False
 
     def inherit_answers(self, encoded: bytes) -> None:
         self.stored = msgspec.json.decode(encoded, type=StoredAnswers)

@@ -112,7 +112,7 @@ def find_layout(
         _check_patient_absence(names, table, options, "patient" in columns)
     if not options.is_removal:
         if layout.patient is not None and "patient" not in columns:
-            _check_patient_name(names, names[layout.patient], options)
+            _check_patient_name(names, names[layout.patient], options, may_omit_names)
         if layout.note_id is None and "note_id" not in columns and not may_omit_names:
             _check_identifier_absence(names, options)
     if columns or options.ignores_other_columns:
@@ -205,8 +205,8 @@ def describe_unobserved_field(names: frozenset[str], options: ReadOptions) -> st
     """Return the error if a field that objects with `names` omit may be misspelled or renamed.
 
     It is neither if the run's files with that field also have each of `names` without a role.
-    If the run has an explicit null status, a new field that holds a retracted or draft status must
-    occur in an object with the status field.
+    If the run has an explicit null or current status, a new field that holds a retracted or draft
+    status must occur in an object with the status field.
     """
     answers = options.answers
     for role in sorted(answers.omitted_roles.get(names, ())):
@@ -218,9 +218,9 @@ def describe_unobserved_field(names: frozenset[str], options: ReadOptions) -> st
         }
         if role in answers.observed_names and ignored_names <= answers.observed_names[role]:
             candidates = answers.status_candidates - answers.non_status_names
-            if answers.has_null_status and ignored_names & candidates:
+            if answers.has_current_status and ignored_names & candidates:
                 return (
-                    f"this object omits {options.status_column!r}, which is null in others, and a "
+                    f"this object omits {options.status_column!r}, which current notes have, and a "
                     "new field holds a retracted or draft status; if that field is the status, "
                     "import it in a separate run with --status-column, and otherwise add the null "
                     "status to this object"
@@ -258,7 +258,7 @@ def list_omitted_names(
         expected_names.add("text")
     if "patient" not in columns and not _match_role([*names, *expected_names], "patient", None):
         expected_names.update(
-            _DEFAULT_NAMES["patient"][:1] if options.answers.has_patient_source(names) else ()
+            [_select_patient_name(options)] if options.answers.has_patient_source(names) else ()
         )
     omitted_names = {name.strip().casefold(): name for name in sorted(expected_names)}
     return [name for folded_name, name in omitted_names.items() if folded_name not in name_set]
@@ -283,6 +283,15 @@ def open_table_source(
     return options.answers.open_source(
         SourceKey(fold_names(names), options.note_id_prefix, *columns), may_omit_names
     )
+
+
+def _select_patient_name(options: ReadOptions) -> str:
+    """Return a default name for an omitted patient field, preferring those of earlier sources."""
+    keys = options.answers.list_earlier_keys(options.note_id_prefix)
+    columns = [key.patient_column or "" for key in keys]
+    names = [columns[index] for index in _match_role(columns, "patient", None)]
+    default_name = _DEFAULT_NAMES["patient"][0]
+    return default_name if default_name in names else min(names, default=default_name)
 
 
 def _has_role_column(names: Sequence[str], table: TableAnswer, role: str) -> bool:
@@ -310,19 +319,22 @@ def _check_patient_absence(
         )
 
 
-def _check_patient_name(names: Sequence[str], name: str, options: ReadOptions) -> None:
+def _check_patient_name(
+    names: Sequence[str], name: str, options: ReadOptions, may_omit_names: bool
+) -> None:
     """A patient column that changes to another default name may hold other numbers."""
     keys = options.answers.list_earlier_keys(options.note_id_prefix)
     known_names = {_PUNCTUATION.sub("", key.patient_column or "") for key in keys}
     if _PUNCTUATION.sub("", name.casefold()) in known_names:
         return
     other_names = fold_names(names) - fold_names([name])
+    scope = f"a file with only the objects that have {name!r}" if may_omit_names else "this table"
     for key in keys:
         if key.patient_column and key.names - {key.patient_column} == other_names:
             raise SourceFileError(
                 f"earlier tables like this one had the patient column {key.patient_column!r}; if "
                 f"{name!r} has the same numbers, pass --patient-column {name!r} once in a separate "
-                "run for this table, and otherwise correct the export"
+                f"run for {scope}, and otherwise correct the export"
             )
 
 

@@ -97,7 +97,7 @@ class RecordParser:
                 fields = fields | find_partition_columns(list(fields), self._options)
             names = tuple(fields)
             if self._options.status_column and None in fields.values():
-                self._options.answers.has_null_status |= "status" in list_observed_roles(
+                self._options.answers.has_current_status |= "status" in list_observed_roles(
                     [name for name in names if fields[name] is None], self._options
                 )
             if null_names := self._list_null_names(names):
@@ -108,6 +108,10 @@ class RecordParser:
                 row = self._read_incomplete_fields(position, fields, wrappers)
                 if not isinstance(row, SourceNote) or row.status == NoteStatus.CURRENT:
                     raise
+            is_current = isinstance(row, SourceNote) and row.status == NoteStatus.CURRENT
+            answers = self._options.answers
+            if is_current and self._options.status_column and not answers.has_current_status:
+                answers.has_current_status = "status" in list_observed_roles(names, self._options)
             if isinstance(row, SourceNote) and (null_names or row.status != NoteStatus.CURRENT):
                 status_name = row.answers.stored.key.status_column
                 row.is_status_omitted = status_name not in (None, *fold_names(names))
