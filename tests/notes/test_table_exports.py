@@ -823,6 +823,19 @@ def test_retractions_by_text_and_identifier_erase_two_copies(
         assert read_all_notes(tmp_path) == ["a"] * expected_count
 
 
+@pytest.mark.xfail(strict=True, reason="the identifier may only repeat the retraction by text")
+def test_retractions_by_text_and_identifier_in_separate_runs_erase_two_copies(tmp_path):
+    # Separate runs make each note's row number in the database equal to its identifier.
+    for note_id in (1, 2):
+        prepare_status_lines(tmp_path, f"1,,{note_id},a,1")
+    prepare_status_lines(tmp_path, "1,Y,,a,2", options=KEEP_COPIES)
+    with contextlib.closing(sqlite3.connect(tmp_path / "out/notes.sqlite")) as database:
+        [(remaining_id,)] = database.execute("SELECT note_id FROM notes")
+    (erased_id,) = {1, 2} - {remaining_id}
+    error = prepare_status_lines(tmp_path, f"1,Y,{erased_id},a,3")
+    assert error or read_all_notes(tmp_path) == []
+
+
 def test_replaced_directory_does_not_ask_if_a_retraction_names_the_remaining_copy(tmp_path):
     lines = ["1,Y,,a,2", "1,,1,a,1", "1,,2,a,1", "1,,3,b,1"]
     assert not prepare_status_lines(tmp_path, *lines, options=KEEP_COPIES)
