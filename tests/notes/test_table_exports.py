@@ -852,3 +852,30 @@ def test_replaced_directory_applies_two_text_retractions_above_their_notes(tmp_p
     (tmp_path / "out").rename(tmp_path / "old")
     assert not prepare_status_files(tmp_path, [("", "a", 4), *rows])
     assert read_all_notes(tmp_path) == ["b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the field counts as a known flag")
+def test_renamed_status_that_first_holds_a_current_value_is_asked_about(tmp_path):
+    options, errors = [*STATUS_OPTIONS, "--current-status=N"], []
+    for fields in ({"deleted": "N"}, {"removed": "N"}, {"removed": "Y"}):
+        content = encode_json_lines([build_record(1, deleted="N"), build_record(2, **fields)])
+        errors.append(run_prepare(tmp_path, "a.jsonl", content, *options)["error"])
+    assert any(errors[1:])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first run stores an implied mrn")
+def test_patient_column_change_asks_after_an_object_with_only_an_identifier(tmp_path):
+    records = [{"patient_id": 2, "note_id": 2, "text": "n2"}, {"note_id": 3}]
+    run_unanswered(tmp_path, "a.jsonl", encode_json_lines(records))
+    assert run_unanswered(tmp_path, "a.jsonl", encode_json_lines([build_record(902)]))["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two files count as one table")
+def test_deletions_without_a_patient_field_cause_no_question_about_the_notes(tmp_path):
+    notes = encode_json_lines([{"patient_id": 2, "note_id": 2, "text": "n2"}])
+    run_unanswered(tmp_path, "a.jsonl", notes)
+    deletions = encode_json_lines([{"note_id": 2, "text": "n2", "deleted": "Y"}])
+    run_unanswered(
+        tmp_path, "b.jsonl", deletions, "--status-column=deleted", "--retracted-status=Y"
+    )
+    assert run_unanswered(tmp_path, "a.jsonl", notes)["error"] is None
