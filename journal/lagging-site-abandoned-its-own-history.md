@@ -18,7 +18,8 @@ ends before the fork is a prefix of both histories, and the choice is the operat
   for its ancestor in the planner's slot. Refusing without asking would have made a short history impossible to choose.
 - A former holder counted its own fenced proposal as an update, and so replaced a saved one. Only its committed updates count now.
 - An empty site can adopt either history, and a site may have no record of so old a slot. Every plan after a fork
-  therefore says how many sites have the lost updates, and up to which step.
+  therefore says how many sites have the lost updates, and up to which step. At first that count included sites that were far
+  behind in the kept history; the planner's ledger now decides their side.
 - Weight files that remained under a restored backup belong to elections that no ledger lists. They cannot show their history,
   so they are not used, but the plan now names their sites before it asks.
 

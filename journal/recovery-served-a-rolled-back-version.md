@@ -10,8 +10,11 @@ Release 0.4.0 discarded the later weights and repeated the rollback.
 **Fix.** If no surviving version is newer than that ledger, the recovery publishes the dropped order's target, provided that it is a surviving version.
 The plan says that the weights may descend from the order. Repeating the order would discard surviving updates.
 
-**Open.** The baseline stays that of the surviving ledger. Replacing it could delete that version although the order was never carried out.
+The first fix kept the surviving ledger's baseline. An independent test showed that the walk then paused, because every later version
+was worse than that one, and that the next lossy recovery served the rolled-back version again. The target now becomes the baseline too, and
+a later recovery prefers it to older versions.
 
 **Cost.** If the order was still pending, readers get its target until the next version passes, while training continues from the surviving weights.
+As after the rollback itself, the former baseline can then expire, unless it is the best version.
 
-**Test.** `tests/simulator/test_recovery_after_rollback.py`, with an expected failure for the baseline.
+**Test.** `tests/simulator/test_recovery_after_rollback.py`.

@@ -358,6 +358,7 @@ def check_only_newest_site_plans(simulation, lagging_site, newest_site):
     assert isinstance(error, ConfigurationError), error.explanation
     assert "--url" in str(error)
     assert plan.entry.record.recovery.source_step >= anchor.step
+    assert " 1 of 10 answering sites have them" in plan.explanation
 
 
 def test_former_holder_refuses_to_replace_a_save_by_its_fenced_proposal(monkeypatch):

@@ -3,6 +3,7 @@
 import pytest
 
 from parallax_walk.admin.changes import order_rollback
+from parallax_walk.engine.versions.publisher import get_version_fields
 from tests.simulator.scripted import ScriptedSimulation
 from tests.simulator.test_surviving_weights import get_saved_step, restore_all_sites
 
@@ -32,8 +33,18 @@ def test_recovery_does_not_serve_a_version_that_its_weights_rolled_back(simulati
     assert simulation.checker.chosen[-1].published.step > record.published.step
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no record shows that the rollback was carried out"
-)
 def test_recovery_does_not_compare_versions_with_one_that_was_rolled_back(simulation):
     assert simulation.run_recover().entry.record.review.baseline is None
+
+
+def test_next_recovery_does_not_serve_the_rolled_back_version_either(simulation):
+    simulation.authority.pause_walk()
+    first = simulation.run_recover().entry.record
+    for host in simulation.hosts.values():
+        host.engine.publisher.choose_versions = lambda parent, _: get_version_fields(parent)
+    simulation.loop.run_for(5)
+    assert simulation.checker.chosen[-1].published == first.published
+    restore_all_sites(simulation, simulation.create_backups())
+    second = simulation.run_recover().entry.record
+    assert second.published.weights_hash == first.published.weights_hash
+    assert second.review.baseline is None

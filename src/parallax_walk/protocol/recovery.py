@@ -90,14 +90,20 @@ def create_recovery_entry(
         labels: dict[bytes, WeightLabel] = {}
         merge_labels(labels, map(create_label, versions))
         source = max(versions, key=lambda item: (labels[item.weights_hash].step, item.step))
+        is_superseded = source.step < published.step and not _is_beyond_record(source, parent)
+        if parent.rollback_serial and is_superseded and published in versions:
+            # An earlier recovery published the target of a dropped order in place of `source`.
+            source = published
         review = _drop_lost_versions(review, source, sources)
         if source.update_count > published.update_count:
             # The review predates `source`, and its baseline would admit much worse versions.
             review = replace(review, baseline=source, verified=None, baseline_regret=0.0)
             review = replace(review, best=_select_best(review, versions, source.loss_source))
-        if not _is_beyond_record(source, parent):
-            targets = [item for item in versions if item.weights_hash == dropped_target_hash]
-            source = max(targets, key=lambda item: item.step, default=source)
+        targets = [item for item in versions if item.weights_hash == dropped_target_hash]
+        if targets and source not in targets and not _is_beyond_record(source, parent):
+            source = max(targets, key=lambda item: item.step)
+            baseline = source if source.step else None
+            review = replace(review, baseline=baseline, verified=None, baseline_regret=0.0)
         is_paced = review.next_measurement_step and source == published
         next_step = step_offset + get_update_count(review.next_measurement_step, parent.step_offset)
         review = replace(review, next_measurement_step=next_step if is_paced else 0)

@@ -246,12 +246,15 @@ class RecoveryPlanner:
             f"are lost. {self._describe_other_sites(reports)}"
         )
 
-    def _describe_other_sites(self, reports: Mapping[int, SiteReport]) -> str:
+    def _describe_other_sites(
+        self, reports: Mapping[int, SiteReport], lagging_sites: Set[int] = frozenset()
+    ) -> str:
         get_site_id = self._context.get_site_id
         anchors = {
             site: anchor
             for site, report in sorted(reports.items())
             if not self._has_own_history(anchor := report.acceptor.chain.anchor)
+            and site not in lagging_sites
         }
         if not anchors:
             return "No answering site has them."
@@ -339,7 +342,14 @@ class RecoveryPlanner:
         if manifest.conflicting_recoveries:
             loss = self._describe_discarded_history(reports)
         elif state.fork is not None:
-            loss = f"{loss} {self._describe_other_sites(reports)}"
+            # This site's ledger shows the side of a site that is too far behind to show it itself.
+            lagging_sites = {
+                site
+                for site, report in reports.items()
+                if is_ancestry_hidden(anchor := report.acceptor.chain.anchor, state.anchor)
+                and not is_abandoned(anchor, choices)
+            }
+            loss = f"{loss} {self._describe_other_sites(reports, lagging_sites)}"
         versions = list_kept_versions([*listed, parent.published], inventories, weights, previous)
         order, dropped_serial, order_notice = manifest.rollback, 0, ""
         if loss is not None and order is not None and order.serial > parent.rollback_serial:
