@@ -12,7 +12,8 @@ The plan says that the weights may descend from the order. Repeating the order w
 
 The first fix kept the surviving ledger's baseline. An independent test showed that the walk then paused, because every later version
 was worse than that one, and that the next lossy recovery served the rolled-back version again. The target now becomes the baseline too, and
-a later recovery prefers it to older versions.
+a later recovery prefers it to older versions. Setting only the baseline was not enough either: a returning loss source restored
+the rolled-back one. The recovery now applies `record_rollback`, as the rollback itself does.
 
 **Cost.** If the order was still pending, readers get its target until the next version passes, while training continues from the surviving weights.
 As after the rollback itself, the former baseline can then expire, unless it is the best version.

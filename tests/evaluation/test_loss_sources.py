@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin.curve import list_curve_points
-from parallax_walk.engine.versions.review import get_review, record_rollback
+from parallax_walk.engine.versions.review import get_review
 from parallax_walk.engine.versions.status import describe_versions
-from parallax_walk.protocol.versions import HoldCause
+from parallax_walk.protocol.versions import HoldCause, record_rollback
 from tests.evaluation.consortium_model import ConsortiumModel
 
 

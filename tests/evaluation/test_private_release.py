@@ -4,14 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.engine.versions.review import record_rollback
 from parallax_walk.evaluation.private_release import (
     plan_release,
     release_comparison,
     select_release,
 )
 from parallax_walk.evaluation.types import EvaluationPlan
-from parallax_walk.protocol.versions import EvaluationReport, Measurement
+from parallax_walk.protocol.versions import EvaluationReport, Measurement, record_rollback
 from tests.evaluation import consortium_model
 from tests.evaluation.consortium_model import ACCOUNTANT, ConsortiumModel
 

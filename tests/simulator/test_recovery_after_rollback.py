@@ -1,9 +1,11 @@
 """What a recovery serves if its weights descend from a rollback whose record was lost."""
 
 import pytest
+from msgspec.structs import replace
 
 from parallax_walk.admin.changes import order_rollback
 from parallax_walk.engine.versions.publisher import get_version_fields
+from parallax_walk.engine.versions.review import get_review
 from tests.simulator.scripted import ScriptedSimulation
 from tests.simulator.test_surviving_weights import get_saved_step, restore_all_sites
 
@@ -48,3 +50,11 @@ def test_next_recovery_does_not_serve_the_rolled_back_version_either(simulation)
     second = simulation.run_recover().entry.record
     assert second.published.weights_hash == first.published.weights_hash
     assert second.review.baseline is None
+
+
+def test_returning_loss_source_does_not_restore_a_rolled_back_baseline(simulation):
+    record, manifest = simulation.run_recover().entry.record, simulation.manifest
+    pinned_review = get_review(replace(manifest, evaluation_texts=("a",)), record)
+    pinned_review = replace(pinned_review, best=record.published)
+    assert record.review.best.step
+    assert get_review(manifest, record.replace_fields(review=pinned_review)).baseline is None

@@ -27,7 +27,7 @@ from parallax_walk.protocol.resumption import (
 from parallax_walk.protocol.state import ReplicaState
 from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.surviving_weights import RecoveryPoint
-from parallax_walk.protocol.versions import Review, Version
+from parallax_walk.protocol.versions import Review, Version, record_rollback
 
 # The details of a recovery before which no history had to be chosen.
 NO_CHOICES = RecoveryDetails(0, (), None)
@@ -102,8 +102,7 @@ def create_recovery_entry(
         targets = [item for item in versions if item.weights_hash == dropped_target_hash]
         if targets and source not in targets and not _is_beyond_record(source, parent):
             source = max(targets, key=lambda item: item.step)
-            baseline = source if source.step else None
-            review = replace(review, baseline=baseline, verified=None, baseline_regret=0.0)
+            review = record_rollback(review, step_offset, source if source.step else None)
         is_paced = review.next_measurement_step and source == published
         next_step = step_offset + get_update_count(review.next_measurement_step, parent.step_offset)
         review = replace(review, next_measurement_step=next_step if is_paced else 0)

@@ -7,7 +7,7 @@ from collections.abc import Hashable
 from enum import StrEnum
 from typing import NamedTuple
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from parallax_walk.protocol.extensible import Extensible
 from parallax_walk.protocol.steps import get_update_count
@@ -226,6 +226,42 @@ class EvaluationReport(Extensible, frozen=True):
     @property
     def is_valid(self) -> bool:
         return _has_bounded_numbers(self.measurement)
+
+
+def set_baseline(review: Review, version: Version | None) -> Review:
+    """None is the base model. The outlier is always the one that was found under the baseline."""
+    site = version.outlier_site if version and version.loss_source == review.loss_source else None
+    if version and review.baseline and version.weights_hash == review.baseline.weights_hash:
+        site = review.outlier_site
+    return replace(review, baseline=version, verified=None, outlier_site=site)
+
+
+def record_rollback(review: Review, step: int, baseline: Version | None) -> Review:
+    review = forget_damage(forget_measurements(set_baseline(review, baseline)))
+    return replace(review, rollback_step=step)
+
+
+def forget_measurements(review: Review) -> Review:
+    """Return a review under which the next version is measured, whatever its step and distance."""
+    return replace(
+        review,
+        verified=None,
+        baseline_regret=0.0,
+        next_measurement_step=0,
+        budget_share=None,
+        unpooled_report=None,
+    )
+
+
+def forget_damage(review: Review) -> Review:
+    return replace(
+        review,
+        consecutive_held_count=0,
+        severe_damage_count=0,
+        overdue_damage_count=0,
+        failed_check_count=0,
+        large_rise_score=0.0,
+    )
 
 
 def _has_bounded_numbers(value: object) -> bool:

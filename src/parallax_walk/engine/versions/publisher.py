@@ -24,13 +24,12 @@ from parallax_walk.engine.versions.review import (
     is_same_source,
     is_verdict_pending,
     is_walk_paused,
-    record_rollback,
 )
 from parallax_walk.engine.versions.verdict import judge_version
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.steps import get_update_count
-from parallax_walk.protocol.versions import AbstentionCause, Review, Version
+from parallax_walk.protocol.versions import AbstentionCause, Review, Version, record_rollback
 
 SPREAD_BASE_S = 0.5
 # The time to spread a version, in transfers over the slowest link.

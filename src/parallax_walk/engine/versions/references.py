@@ -12,8 +12,8 @@ from parallax_walk.engine.versions.evidence import (
     replace_change,
     subtract_estimates,
 )
-from parallax_walk.engine.versions.review import get_unranked_best, is_private_source, set_baseline
-from parallax_walk.protocol.versions import EvaluationReport, Review, Version
+from parallax_walk.engine.versions.review import get_unranked_best, is_private_source
+from parallax_walk.protocol.versions import EvaluationReport, Review, Version, set_baseline
 
 
 class Reference(NamedTuple):

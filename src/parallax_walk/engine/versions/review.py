@@ -7,7 +7,14 @@ from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Record
-from parallax_walk.protocol.versions import FormerBest, HeldVersion, HoldCause, Review, Version
+from parallax_walk.protocol.versions import (
+    FormerBest,
+    HeldVersion,
+    HoldCause,
+    Review,
+    Version,
+    forget_measurements,
+)
 
 PLAIN_SOURCE, PRIVATE_SOURCE, PINNED_SOURCE = "notes", "private notes", "pinned texts"
 MAX_FORMER_BEST_COUNT = 2
@@ -98,42 +105,6 @@ def get_unranked_best(manifest: Manifest, review: Review) -> Version | None:
     if best is None or best.weights_hash == baseline.weights_hash:
         return None
     return best if review.is_best_unranked or best.loss_source != review.loss_source else None
-
-
-def set_baseline(review: Review, version: Version | None) -> Review:
-    """None is the base model. The outlier is always the one that was found under the baseline."""
-    site = version.outlier_site if version and version.loss_source == review.loss_source else None
-    if version and review.baseline and version.weights_hash == review.baseline.weights_hash:
-        site = review.outlier_site
-    return replace(review, baseline=version, verified=None, outlier_site=site)
-
-
-def record_rollback(review: Review, step: int, baseline: Version | None) -> Review:
-    review = forget_damage(forget_measurements(set_baseline(review, baseline)))
-    return replace(review, rollback_step=step)
-
-
-def forget_measurements(review: Review) -> Review:
-    """Return a review under which the next version is measured, whatever its step and distance."""
-    return replace(
-        review,
-        verified=None,
-        baseline_regret=0.0,
-        next_measurement_step=0,
-        budget_share=None,
-        unpooled_report=None,
-    )
-
-
-def forget_damage(review: Review) -> Review:
-    return replace(
-        review,
-        consecutive_held_count=0,
-        severe_damage_count=0,
-        overdue_damage_count=0,
-        failed_check_count=0,
-        large_rise_score=0.0,
-    )
 
 
 def is_verdict_pending(record: Record) -> bool:

@@ -28,11 +28,9 @@ from parallax_walk.engine.versions.planning import (
 from parallax_walk.engine.versions.references import select_reference
 from parallax_walk.engine.versions.review import (
     count_members,
-    forget_damage,
     get_review,
     get_unranked_best,
     is_private_source,
-    set_baseline,
 )
 from parallax_walk.evaluation.types import MIN_CHANGE_RADIUS, NARROW_CHANGE_RADIUS
 from parallax_walk.protocol.records import Record
@@ -46,6 +44,8 @@ from parallax_walk.protocol.versions import (
     HoldCause,
     Review,
     Version,
+    forget_damage,
+    set_baseline,
 )
 
 MAX_LISTED_COUNT = 4
