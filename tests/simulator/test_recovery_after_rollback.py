@@ -12,10 +12,15 @@ from tests.simulator.test_surviving_weights import get_saved_step, restore_all_s
 
 @pytest.fixture
 def simulation():
+    return create_restored_simulation(target_index=0)
+
+
+def create_restored_simulation(target_index):
     simulation = ScriptedSimulation(3)
     simulation.wait_for_saves(20)
     backups, manifest = simulation.create_backups(), simulation.manifest
-    simulation.authority._push_manifest(order_rollback(manifest, manifest.genesis.published))
+    target = simulation.hosts[0].engine.publisher.list_published()[target_index]
+    simulation.authority._push_manifest(order_rollback(manifest, target))
     simulation.wait_for_saves(10)
     for backup, current in zip(backups, simulation.create_backups(), strict=True):
         backup.blobs |= current.blobs
@@ -52,9 +57,11 @@ def test_next_recovery_does_not_serve_the_rolled_back_version_either(simulation)
     assert second.review.baseline is None
 
 
-def test_returning_loss_source_does_not_restore_a_rolled_back_baseline(simulation):
+def test_returning_loss_source_does_not_restore_a_rolled_back_baseline():
+    simulation = create_restored_simulation(target_index=1)
     record, manifest = simulation.run_recover().entry.record, simulation.manifest
     pinned_review = get_review(replace(manifest, evaluation_texts=("a",)), record)
     pinned_review = replace(pinned_review, best=record.published)
-    assert record.review.best.step
-    assert get_review(manifest, record.replace_fields(review=pinned_review)).baseline is None
+    assert record.review.best.weights_hash != record.published.weights_hash
+    review = get_review(manifest, record.replace_fields(review=pinned_review))
+    assert review.baseline.weights_hash == record.published.weights_hash
