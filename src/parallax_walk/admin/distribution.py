@@ -179,7 +179,8 @@ def check_rollback_target(
     ):
         raise ConfigurationError(
             f"manifest {manifest.serial} orders a rollback to step {target.step} with weights "
-            f"{target.weights_hash.hex()[:12]}, which this node does not store; check "
+            f"{target.weights_hash.hex()[:12]}, which this node does not store. If the sites "
+            "were restored and ask for `parallax recover`, run that first. Otherwise check "
             "`parallax versions`, then sign another rollback or `rollback --cancel`"
         )
 
