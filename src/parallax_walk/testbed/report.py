@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from parallax_walk.protocol.records import Kind, Record
-from parallax_walk.testbed.checks.history import History, Read, Saved
+from parallax_walk.testbed.checks.history import FiredFault, History, Read, Saved
 from parallax_walk.testbed.checks.visit_gaps import measure_gaps
 from parallax_walk.testbed.cluster.usage import Usage
 from parallax_walk.testbed.scenario import NETWORK_FAULT_KINDS, Scenario
@@ -79,12 +79,28 @@ def summarize_walk(
         "max_visit_gap_hops": max(gap.hops for gap in gaps),
         "max_visit_gap_updates": max(gap.updates for gap in gaps),
         "stalls_s": measure_stalls(history, waits, duration_s),
+        "read_stalls_s": measure_read_stalls(history, duration_s),
         "epochs": len({record.epoch for record in records}),
         "regeneration_attempts": sum(
             event["t"] > 0 for event in history.select_events("regeneration_started")
         ),
         "walk_running_at_end": bool(saves) and saves[-1].t >= running_since,
     }
+
+
+def get_window_end(history: History, fault: FiredFault, duration_s: float) -> float:
+    return min((f.t for f in history.faults if f.t > fault.t + 1), default=duration_s)
+
+
+def measure_read_stalls(history: History, duration_s: float) -> list[float]:
+    """Return, per fault, the longest time in which no site answered a read without `min_step`."""
+    times = [read.t for read in history.reads if read.min_step is None and read.step is not None]
+    stalls = []
+    for fault in history.faults:
+        window_end = get_window_end(history, fault, duration_s)
+        window = [fault.t, *(t for t in times if fault.t < t < window_end), window_end]
+        stalls.append(max(end - start for start, end in itertools.pairwise(window)))
+    return stalls
 
 
 def measure_stalls(history: History, saves: Sequence[Saved], duration_s: float) -> list[float]:
@@ -94,7 +110,7 @@ def measure_stalls(history: History, saves: Sequence[Saved], duration_s: float) 
     """
     stalls = []
     for fault in history.faults:
-        window_end = min((f.t for f in history.faults if f.t > fault.t + 1), default=duration_s)
+        window_end = get_window_end(history, fault, duration_s)
         start, stall = fault.t, 0.0
         for save in saves[bisect.bisect_right(saves, start, key=lambda save: save.t) :]:
             end = save.t if start == fault.t else min(save.t, window_end)

@@ -10,9 +10,19 @@ from parallax_walk.errors import ConfigurationError
 
 Positive = Annotated[float, msgspec.Meta(gt=0)]
 NonNegative = Annotated[float, msgspec.Meta(ge=0)]
-FaultKind = Literal["kill", "pause", "wipe", "restore", "disk_full", "partition", "link_down"]
+FaultKind = Literal[
+    "kill",
+    "reboot",
+    "power_loss",
+    "pause",
+    "wipe",
+    "restore",
+    "disk_full",
+    "partition",
+    "link_down",
+]
 NETWORK_FAULT_KINDS = ("partition", "link_down")
-ROLE_TARGETS = ("@holder", "@receiver", "@previous", "@holder_region", "@all")
+ROLE_TARGETS = ("@holder", "@receiver", "@previous", "@holder_region", "@quorum", "@all")
 REGION_PREFIX = "@region:"
 MAX_SITE_COUNT = 50_000
 

@@ -13,7 +13,7 @@ import signal
 import tempfile
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -220,8 +220,8 @@ class LocalCluster:
         await self.wait_until(find_event, f"a {name} event", timeout_s)
         return self.events[index]
 
-    def resolve_targets(self, targets: Iterable[str]) -> list[str]:
-        return resolve_targets(self.scenario, self.log, targets)
+    def resolve_targets(self, targets: Iterable[str], quorum: Sequence[str] = ()) -> list[str]:
+        return resolve_targets(self.scenario, self.log, targets, quorum)
 
     def is_node_running(self, site_id: str) -> bool:
         return site_id in self.nodes and not self.nodes[site_id].exit_code.done()
@@ -244,15 +244,13 @@ class LocalCluster:
 
     async def kill_node(self, site_id: str, edit_files: Callable[[], None] | None = None) -> None:
         """Send SIGKILL. `edit_files` runs in a thread before the node can be started again."""
-        async with self.site_locks[site_id]:
-            await self._end_node(site_id, signal.SIGKILL)
-            if edit_files is not None:
-                await asyncio.to_thread(edit_files)
+        await self._end_node(site_id, signal.SIGKILL, edit_files)
 
-    async def terminate_node(self, site_id: str) -> int:
-        """Send SIGTERM and return the exit code."""
-        async with self.site_locks[site_id]:
-            return await self._end_node(site_id, signal.SIGTERM)
+    async def terminate_node(
+        self, site_id: str, edit_files: Callable[[], None] | None = None
+    ) -> int:
+        """Like `kill_node`, but send SIGTERM and return the exit code."""
+        return await self._end_node(site_id, signal.SIGTERM, edit_files)
 
     def pause_node(self, site_id: str) -> None:
         self.nodes[site_id].send_signal(signal.SIGSTOP)
@@ -267,7 +265,8 @@ class LocalCluster:
 
     def reboot_machine(self, site_id: str) -> None:
         """Clear the volatile storage of a stopped site, as a power loss does."""
-        _remove_directory(self.get_site_directory(site_id) / RUNTIME_DIRECTORY_NAME)
+        if (directory := self.get_site_directory(site_id) / RUNTIME_DIRECTORY_NAME).exists():
+            _remove_directory(directory)
 
     def restore_state(self, site_id: str, snapshot_directory: Path) -> None:
         _remove_directory(self.get_state_directory(site_id))
@@ -308,12 +307,18 @@ class LocalCluster:
             return format_address(self.network.get_api_address(site_id))
         return f"127.0.0.1:{self.options.first_api_port + self.site_ids.index(site_id)}"
 
-    async def _end_node(self, site_id: str, signal_number: int) -> int:
-        node = self.nodes[site_id]
-        self.change_counts[site_id] += 1
-        self._signaled_pids.add(node.pid)
-        node.send_signal(signal_number)
-        return await asyncio.shield(node.exit_code)
+    async def _end_node(
+        self, site_id: str, signal_number: int, edit_files: Callable[[], None] | None
+    ) -> int:
+        async with self.site_locks[site_id]:
+            node = self.nodes[site_id]
+            self.change_counts[site_id] += 1
+            self._signaled_pids.add(node.pid)
+            node.send_signal(signal_number)
+            exit_code = await asyncio.shield(node.exit_code)
+            if edit_files is not None:
+                await asyncio.to_thread(edit_files)
+            return exit_code
 
     def _log_exit(self, site_id: str, node: NodeProcess) -> None:
         if self._is_running and node.pid not in self._signaled_pids:

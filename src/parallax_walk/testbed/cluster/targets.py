@@ -1,18 +1,22 @@
 """Resolves the targets of a fault, such as `@holder`, to the sites that they name now."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from parallax_walk.testbed.cluster.events import EventLog
 from parallax_walk.testbed.scenario import REGION_PREFIX, Scenario
 
 
-def resolve_targets(scenario: Scenario, log: EventLog, targets: Iterable[str]) -> list[str]:
+def resolve_targets(
+    scenario: Scenario, log: EventLog, targets: Iterable[str], quorum: Sequence[str] = ()
+) -> list[str]:
     """Return the distinct site ids. A role that no site has had yet resolves to no site."""
     roles = {"@holder": log.holder, "@receiver": log.receiver, "@previous": log.previous}
     site_ids: list[str | None] = []
     for target in targets:
         if target == "@all":
             site_ids += [site.id for site in scenario.sites]
+        elif target == "@quorum":
+            site_ids += quorum
         elif target == "@holder_region":
             for site in scenario.sites:
                 if site.id == log.holder:

@@ -9,6 +9,7 @@ from pathlib import Path
 from parallax_walk.testbed.checks.history import FiredFault
 from parallax_walk.testbed.cluster.local import LocalCluster
 from parallax_walk.testbed.cluster.network import DirectedLink
+from parallax_walk.testbed.faults.quorum import find_quorum
 from parallax_walk.testbed.faults.snapshots import create_snapshot
 from parallax_walk.testbed.scenario import NETWORK_FAULT_KINDS, Fault
 
@@ -36,10 +37,10 @@ class FaultInjector:
             await self._sleep_until(fault.snapshot_at_s)
             await self._snapshot_candidates(fault, snapshot_directory)
         await self._sleep_until(fault.at_s)
-        await self._cluster.wait_until(
-            lambda: bool(self._cluster.resolve_targets(fault.targets)), f"targets {fault.targets}"
-        )
-        site_ids = self._cluster.resolve_targets(fault.targets)
+        quorum = await find_quorum(self._cluster) if "@quorum" in fault.targets else []
+        resolve_targets = partial(self._cluster.resolve_targets, fault.targets, quorum)
+        await self._cluster.wait_until(lambda: bool(resolve_targets()), f"targets {fault.targets}")
+        site_ids = resolve_targets()
         fired = FiredFault(time.time() - self._start_time, fault.kind, site_ids, fault.duration_s)
         self.fired_faults.append(fired)
         if fault.kind in NETWORK_FAULT_KINDS:
@@ -82,10 +83,13 @@ class FaultInjector:
         cluster = self._cluster
         self._crash_counts[site_id] += 1
         edits = {
+            "reboot": partial(cluster.reboot_machine, site_id),
+            "power_loss": partial(cluster.reboot_machine, site_id),
             "wipe": partial(cluster.wipe_state, site_id),
             "restore": partial(cluster.restore_state, site_id, snapshot_directory / site_id),
         }
-        await cluster.kill_node(site_id, edits.get(fault.kind))
+        end_node = cluster.terminate_node if fault.kind == "reboot" else cluster.kill_node
+        await end_node(site_id, edits.get(fault.kind))
         await self._wait_for_end(fault)
         self._crash_counts[site_id] -= 1
         if not self._crash_counts[site_id]:
