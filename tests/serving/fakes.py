@@ -201,10 +201,12 @@ class FakeInference:
 class ServerThread:
     """Runs an ApiServer on a free loopback port, in an event loop of its own."""
 
-    def __init__(self, backend, notes=None, **api_options):
+    def __init__(self, backend, notes=None, source_file=None, **api_options):
         api = ApiConfig(**{"listen_address": "127.0.0.1:0", **api_options})
         self.backend = backend
-        self.server = ApiServer(NodeConfig("s000", notes or NotesConfig(), api=api), backend)
+        self.server = ApiServer(
+            NodeConfig("s000", notes or NotesConfig(), api=api, source_file=source_file), backend
+        )
         self.inference = self.server.inference
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)

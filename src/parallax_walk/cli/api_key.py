@@ -26,6 +26,6 @@ def create_api_key(
         return
     options.print_text(
         f"Key (not stored anywhere; give it to its holder):\n\n{api_key}\n\n"
-        "Append this to node.toml on each site that accepts the key, and restart the node:\n\n"
+        "Append this to node.toml on each site that accepts the key. No restart is needed:\n\n"
         f"[[api.keys]]\n{msgspec.toml.encode(entry).decode()}"
     )

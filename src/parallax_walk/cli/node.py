@@ -8,10 +8,10 @@ from parallax_walk.errors import ConfigurationError
 
 def start_node(config_file: ConfigArgument) -> None:
     """Run this site's node. SIGTERM or Ctrl-C hands the token on and then stops it."""
-    from parallax_walk.config.loading import find_path_setting, load_node_config
+    from parallax_walk.config.loading import find_path_setting, load_running_config
     from parallax_walk.node.main import run_node
 
-    config = load_node_config(config_file)
+    config = load_running_config(config_file)
     authority_files = (config.ca_file, config.manifest_file, config.certificate_file)
     if missing_files := [file for file in authority_files if not Path(file).exists()]:
         raise ConfigurationError(

@@ -23,6 +23,8 @@ class ApiConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     keys: tuple[ApiKey, ...] = ()
     tls_certificate_file: str | None = None
     tls_key_file: str | None = None
+    # Allows plain HTTP beyond loopback, for an address that only a TLS proxy can reach.
+    behind_tls_proxy: bool = False
     max_request_bytes: PositiveInt = 256 * 1024
     max_completion_tokens: PositiveInt = 2048
     # Both limits apply to each key. A request counts once per completion that it asks for.

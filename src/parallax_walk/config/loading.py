@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from parallax_walk.config.addresses import check_proxy_url, parse_address
+from parallax_walk.config.api_config import ApiKey
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError
 
@@ -73,6 +74,26 @@ def load_node_config(path: Path | str) -> NodeConfig:
             f"{path}: notes.privacy_budget_copies must not name privacy_budget_file itself"
         )
     return config
+
+
+def load_running_config(path: Path) -> NodeConfig:
+    """Return the configuration of a node that follows the API keys in `path`."""
+    return msgspec.structs.replace(load_node_config(path), source_file=str(path.absolute()))
+
+
+class _KeysTable(msgspec.Struct, frozen=True):
+    keys: tuple[ApiKey, ...] = ()
+
+
+class _KeysFile(msgspec.Struct, frozen=True):
+    # Required, so that a file that an editor has just truncated is invalid.
+    site_id: str
+    api: _KeysTable = _KeysTable()
+
+
+def load_api_keys(path: Path) -> tuple[ApiKey, ...]:
+    """Return the keys of a `node.toml`, whatever its other settings are."""
+    return load_toml(path, _KeysFile).api.keys
 
 
 def write_node_config(path: Path | str, config: NodeConfig) -> None:

@@ -31,3 +31,5 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     api: ApiConfig = ApiConfig()
     worker: WorkerConfig = WorkerConfig()
     participation: ParticipationConfig = ParticipationConfig()
+    # No setting: the file from which a running node reloads `api.keys`. See `load_running_config`.
+    source_file: str | None = None

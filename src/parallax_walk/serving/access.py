@@ -1,16 +1,30 @@
 """Authentication and per-key limits."""
 
+import asyncio
 import ipaddress
+import logging
+import os
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from aiohttp import web
 
-from parallax_walk.config.api_config import ApiConfig, Role
+from parallax_walk.config.api_config import ApiConfig, ApiKey, Role
+from parallax_walk.config.loading import load_api_keys
+from parallax_walk.config.reloading import ReloadedValue
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.serving.local_users import find_socket_owner
 from parallax_walk.serving.responses import ApiError
 from parallax_walk.serving.wire import hash_api_key
+
+logger = logging.getLogger(__name__)
+
+# A request is authenticated against keys that `node.toml` listed at most this long before.
+KEY_CHECK_INTERVAL_S = 1.0
 
 
 class Principal:
@@ -52,14 +66,29 @@ PRINCIPAL_KEY = web.RequestKey("principal", Principal)
 
 
 class Authenticator:
-    def __init__(self, config: ApiConfig) -> None:
-        self._principals = {key.sha256: Principal(key.role, config) for key in config.keys}
-        self._local_principal = Principal("operator", config)
+    """Follows the keys in `source_file`. Once there was a key, every request needs one."""
 
-    def authenticate_request(self, request: web.Request) -> Principal:
-        if not self._principals:
+    def __init__(self, config: ApiConfig, source_file: str | None) -> None:
+        self._config = config
+        self._principals: dict[str, Principal] = {}
+        self._local_principal = Principal("analyst", config)
+        self._requires_key = False
+        self._has_load_error = False
+        self._checked_at = time.monotonic()
+        self._set_keys(config.keys)
+        self._keys: ReloadedValue[tuple[ApiKey, ...]] | None = None
+        if source_file is not None:
+            self._keys = ReloadedValue([source_file], partial(self._load_keys, Path(source_file)))
+
+    async def authenticate_request(self, request: web.Request) -> Principal:
+        await self._reload_keys()
+        if not self._requires_key:
             check_local_request(request)
             return self._local_principal
+        if self._has_load_error:
+            # The edit that broke the file may have removed this request's key.
+            message = "this site cannot load api.keys; its operator can run `parallax doctor`"
+            raise ApiError(503, "node_unavailable", message)
         scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
         principal = self._principals.get(hash_api_key(api_key.strip()))
         if scheme.lower() != "bearer" or principal is None:
@@ -69,6 +98,44 @@ class Authenticator:
             )
             raise ApiError(401, "invalid_api_key", message)
         return principal
+
+    async def get_role(self, request: web.Request) -> Role:
+        """Without keys, only the node's own user and root are operators."""
+        principal, transport = request[PRINCIPAL_KEY], request.transport
+        if principal is not self._local_principal or transport is None:
+            return principal.role
+        addresses = list(map(transport.get_extra_info, ("peername", "sockname")))
+        if None in addresses:
+            raise ConnectionResetError
+        user_id = await asyncio.to_thread(find_socket_owner, *addresses)
+        return "operator" if user_id in (0, os.geteuid()) else "analyst"
+
+    async def _reload_keys(self) -> None:
+        now = time.monotonic()
+        if self._keys is not None and now - self._checked_at >= KEY_CHECK_INTERVAL_S:
+            with suppress(ConfigurationError):
+                self._set_keys(await self._keys.reload_value())
+            self._checked_at = now
+
+    def _load_keys(self, path: Path) -> tuple[ApiKey, ...]:
+        try:
+            keys = load_api_keys(path)
+        except ConfigurationError as error:
+            if not self._has_load_error:
+                logger.error("api_keys_not_reloaded", extra={"fields": {"cause": str(error)}})
+            self._has_load_error = True
+            raise
+        self._has_load_error = False
+        return keys
+
+    def _set_keys(self, keys: tuple[ApiKey, ...]) -> None:
+        """A key that stays keeps its principal, and so its limits."""
+        previous, self._principals = self._principals, {}
+        for key in keys:
+            principal = previous.get(key.sha256) or Principal(key.role, self._config)
+            principal.role = key.role
+            self._principals[key.sha256] = principal
+        self._requires_key |= bool(keys)
 
 
 def is_loopback_host(host: str) -> bool:

@@ -4,7 +4,7 @@ from importlib.resources import files
 
 from aiohttp import web
 
-from parallax_walk.serving.access import PRINCIPAL_KEY, Authenticator
+from parallax_walk.serving.access import Authenticator
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.connections import get_connection
 from parallax_walk.serving.ledger_summary import LastVisit, LedgerEvent, LedgerSummarizer
@@ -35,7 +35,7 @@ class DashboardRoutes:
         page = self._assets["index.html"]
         response = web.Response(body=page, content_type="text/html", charset="utf-8")
         try:
-            self._authenticator.authenticate_request(request)
+            await self._authenticator.authenticate_request(request)
         except ApiError as error:
             if error.status != 401:
                 raise
@@ -65,6 +65,7 @@ class DashboardRoutes:
         )
 
     async def get_history(self, request: web.Request) -> web.Response:
+        role = await self._authenticator.get_role(request)
         summary = await self._summarizer.get_summary()
         await get_connection(request).wait_for_slice()
         sites = self._backend.list_sites()
@@ -76,7 +77,7 @@ class DashboardRoutes:
                 "ages": {
                     item.slot: self._ages.get_age(item.slot, item.walk_time_ms) for item in dated
                 },
-                "role": request[PRINCIPAL_KEY].role,
+                "role": role,
                 "versions": self._backend.list_versions(),
                 "unreachable": [site.site_id for site in sites if not site.is_reachable],
                 "untrainable": [site.site_id for site in sites if not site.is_trainable],

@@ -20,6 +20,12 @@ def parse_listen_address(config: ApiConfig) -> tuple[str, int]:
             f"api.listen_address {config.listen_address} is not a loopback address, so api.keys "
             "is required; create a key with `parallax api-key NAME`"
         )
+    if not (is_loopback_host(host) or config.tls_certificate_file or config.behind_tls_proxy):
+        raise ConfigurationError(
+            f"api.listen_address {config.listen_address} is not a loopback address, so keys and "
+            "prompts would travel unencrypted; set api.tls_certificate_file and api.tls_key_file, "
+            "or api.behind_tls_proxy = true if only a TLS proxy can reach that address"
+        )
     return host, port
 
 

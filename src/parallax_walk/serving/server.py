@@ -11,7 +11,7 @@ from aiohttp.typedefs import Handler
 
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.serving.access import PRINCIPAL_KEY, Authenticator, is_loopback_host
+from parallax_walk.serving.access import PRINCIPAL_KEY, Authenticator
 from parallax_walk.serving.admin_routes import AdminRoutes
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.body_writer import MAX_INLINE_BODY_BYTES, send_body
@@ -31,8 +31,6 @@ from parallax_walk.serving.throttle import Throttle
 from parallax_walk.serving.version_routes import VersionRoutes
 from parallax_walk.serving.wire import GENESIS_HEADER
 from parallax_walk.workers.inference_client import InferenceClient
-
-logger = logging.getLogger(__name__)
 
 Access = Literal["public", "analyst", "operator"]
 
@@ -56,7 +54,7 @@ class ApiServer:
         self._config = config.api
         self._backend = backend
         self._host, self.port = parse_listen_address(config.api)
-        self._authenticator = Authenticator(config.api)
+        self._authenticator = Authenticator(config.api, config.source_file)
         self.inference = InferenceClient(config, backend.get_manifest().model)
         self._reader = Reader(backend, self.inference, config.api)
         self._metrics = Metrics(backend)
@@ -82,9 +80,6 @@ class ApiServer:
 
     async def start(self) -> None:
         tls_context = create_tls_context(self._config)
-        if tls_context is None and not is_loopback_host(self._host):
-            fields = {"listen_address": self._config.listen_address}
-            logger.warning("api_listens_without_tls", extra={"fields": fields})
         await self._runner.setup()
         assert self._runner.server is not None
         self._acceptor = ConnectionAcceptor(self._runner.server, self._throttle, tls_context)
@@ -164,7 +159,7 @@ class ApiServer:
         status = CLIENT_CLOSED_STATUS
         try:
             try:
-                self._authorize_request(request)
+                await self._authorize_request(request)
             finally:
                 # Also for a refusal, because one read can hold many pipelined requests.
                 await get_connection(request).wait_for_slice()
@@ -186,16 +181,20 @@ class ApiServer:
             route = resource.canonical if resource else "unmatched"
             self._metrics.record_request(route, status, time.monotonic() - start_time)
 
-    def _authorize_request(self, request: web.Request) -> None:
+    async def _authorize_request(self, request: web.Request) -> None:
         access = self._access_by_handler.get(request.match_info.handler, "analyst")
         if access == "public":
             return
-        principal = request[PRINCIPAL_KEY] = self._authenticator.authenticate_request(request)
+        principal = request[PRINCIPAL_KEY] = await self._authenticator.authenticate_request(request)
         connection = get_connection(request)
         connection.client, connection.is_authenticated = principal, True
         principal.count_request()
-        if access == "operator" and principal.role != "operator":
-            raise ApiError(403, "role_required", f"{request.path} needs a key with role operator")
+        if access == "operator" and await self._authenticator.get_role(request) != "operator":
+            message = (
+                f"{request.path} needs a key with role operator or, "
+                "at a node without api.keys, the node's own user or root"
+            )
+            raise ApiError(403, "role_required", message)
         genesis_hash = self._backend.get_manifest().genesis.hash.hex()
         if request.headers.get(GENESIS_HEADER, genesis_hash) != genesis_hash:
             message = f"this site belongs to another consortium, with genesis {genesis_hash}"

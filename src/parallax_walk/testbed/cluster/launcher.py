@@ -20,7 +20,7 @@ from typing import NoReturn
 
 import msgspec
 
-from parallax_walk.config.loading import load_node_config
+from parallax_walk.config.loading import load_running_config
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ParallaxError
 
@@ -44,7 +44,7 @@ def run_child(run_node: Callable[[NodeConfig], None], config_path: Path, output:
         os.dup2(output, sys.stderr.fileno())
         os.close(output)
         os.environ["RUNTIME_DIRECTORY"] = str(config_path.parent / RUNTIME_DIRECTORY_NAME)
-        run_node(load_node_config(config_path))
+        run_node(load_running_config(config_path))
         exit_code = 0
     except ParallaxError as error:
         print(f"error: {error}", file=sys.stderr, flush=True)
