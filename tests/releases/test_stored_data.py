@@ -63,8 +63,8 @@ def describe_record(record):
 
 
 def load_weights(store, weights_hash):
-    base_hash = dict(map(layout.parse_blob_name, store.list_blobs()))[weights_hash]
-    blob = store.read_blob(layout.get_blob_name(weights_hash, base_hash))
+    name = next(n for n in store.list_blobs() if layout.parse_blob_name(n)[0] == weights_hash)
+    base_hash, blob = layout.parse_blob_name(name)[1], store.read_blob(name)
     return decode_weights(blob, base_hash and load_weights(store, base_hash))
 
 
