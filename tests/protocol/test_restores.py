@@ -2,11 +2,6 @@
 
 import pytest
 from msgspec.structs import replace
-
-from parallax_walk.protocol.acceptor import AcceptorState
-from parallax_walk.protocol.chain import Chain, Proposal
-from parallax_walk.protocol.records import Certificate, Holder, Signature
-from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
 from parallax_walk.protocol.resumption import (
     Rule,
     SiteReport,
@@ -14,6 +9,11 @@ from parallax_walk.protocol.resumption import (
     plan_resumption,
     select_resumed_chain,
 )
+
+from parallax_walk.protocol.acceptor import AcceptorState
+from parallax_walk.protocol.chain import Chain, Proposal
+from parallax_walk.protocol.records import Certificate, Holder, Signature
+from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
 from tests.protocol.chains import (
     FIRST_BALLOT,
     append_record,

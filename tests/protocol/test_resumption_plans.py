@@ -2,6 +2,14 @@
 
 import pytest
 from msgspec.structs import replace
+from parallax_walk.protocol.resumption import (
+    Rule,
+    judge_reports,
+    list_obtainable_proposals,
+    list_receivers,
+    plan_resumption,
+    select_resumed_chain,
+)
 
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal, create_root_chain
@@ -21,14 +29,6 @@ from parallax_walk.protocol.rejoin import (
     Identity,
     get_continuity,
     renew_identity,
-)
-from parallax_walk.protocol.resumption import (
-    Rule,
-    judge_reports,
-    list_obtainable_proposals,
-    list_receivers,
-    plan_resumption,
-    select_resumed_chain,
 )
 from tests.protocol.chains import (
     FIRST_BALLOT,

@@ -95,7 +95,8 @@ class _Auditor:
             for history in manifest.recovery_histories
         }
         self._parent = newest.genesis
-        # Slots since the last certificate that close a term. Only a recovery may adopt them.
+        # Slots since the last certificate that close a term, which only a recovery or a
+        # replacement may adopt.
         self._uncertified_closing_slots: list[int] = []
         # Recovery records that no stored manifest signs, and no signed descendant covers yet.
         self._unsigned_recoveries: list[Record] = []
@@ -136,7 +137,7 @@ class _Auditor:
         report.epoch, report.step = record.epoch, record.step
         is_recovery = record.kind is Kind.RECOVER
         is_certified = self._check_recovery(record) if is_recovery else self._check_certificate(row)
-        if is_recovery:
+        if is_recovery or (is_certified and record.is_replacement):
             self._uncertified_closing_slots.clear()
         elif is_certified:
             self._report_uncertified_closings()

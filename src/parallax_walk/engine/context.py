@@ -12,8 +12,8 @@ from parallax_walk.engine.routing.congestion import CongestionMonitor
 from parallax_walk.engine.routing.network import Network
 from parallax_walk.engine.suspensions import SuspensionMonitor
 from parallax_walk.engine.visits.backoff import VisitBackoff
-from parallax_walk.protocol.leases import MajorityLease
-from parallax_walk.protocol.records import Certificate, Holder, Record, Voter
+from parallax_walk.protocol import quorums
+from parallax_walk.protocol.records import Certificate, Holder, MemberList, Record, Voter
 from parallax_walk.protocol.verification import verify_certificate
 
 
@@ -29,12 +29,11 @@ class Context:
         self.request_poll = request_poll
         self.get_time = host.clock.get_time
         self.holder = Holder(site, host.boot_id)
-        # The replica keeps this equal to the voter of its state.
-        self.voter = Voter(site, 0)
+        # The replica keeps these equal to those of its state.
+        self.voter, self.witnessed = Voter(site, 0), manifest.genesis
         self.network = Network(host, site, manifest)
         self.topology = self.network.topology
         self.disk = DiskQueue(host)
-        self.lease = MajorityLease()
         self.random = Random(host.boot_id)
         self.visit_backoff = VisitBackoff(self.get_time)
         self.suspensions = SuspensionMonitor(self.get_time)
@@ -53,6 +52,18 @@ class Context:
         # An estimate of the encoded size of complete weights, in bytes.
         self.snapshot_size = manifest.model.parameter_count
         self.site_keys = [site.public_keys for site in manifest.sites]
+        removed_sites = tuple(index for index, site in enumerate(manifest.sites) if site.removed)
+        self.member_list = MemberList(len(manifest.sites), removed_sites)
+
+    def plan_memberships(self, parent: Record) -> tuple[MemberList, ...]:
+        """Return the lists of members for a child of `parent` under the current manifest."""
+        witnesses = self.topology.get_witnesses()
+        return quorums.plan_memberships(parent, self.witnessed, self.member_list, witnesses)
+
+    def can_witness(self, record: Record) -> bool:
+        """Return whether the reachable members are a witness quorum for `record`."""
+        memberships = quorums.list_memberships(record, self.member_list)
+        return quorums.has_witness_quorum(memberships, self.topology.get_witnesses())
 
     def create_id(self) -> int:
         """Return an increasing id that no earlier process of this site has used."""

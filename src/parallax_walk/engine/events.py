@@ -117,7 +117,7 @@ class Proposed(Event, frozen=True):
 
 
 class Saved(Event, frozen=True):
-    """The acknowledgment of P2: the update is committed, and on its receiver's disk."""
+    """The acknowledgment of P2: the update is witnessed, and on its receiver's disk."""
 
     slot: int
     author: str
@@ -151,10 +151,23 @@ class Regenerated(Event, frozen=True):
 
 
 class ResumptionStarted(Event, frozen=True):
-    """The reports of the sites allow rebooted or restored acceptors to close their term."""
+    """A small committee closes its term with the new processes of rebooted acceptors."""
 
     slot: int
-    rule: str
+
+
+class ReplacementStarted(Event, frozen=True):
+    """This site asks the members to fence a committee that has lost its quorum."""
+
+    slot: int
+    ballot: int
+
+
+class CommitteeReplaced(Event, frozen=True):
+    slot: int
+    step: int
+    answer_count: int
+    acceptors: list[str]
 
 
 class RestoreDetected(WarningEvent, frozen=True):

@@ -12,8 +12,9 @@ from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.routing.network import CONTROL_SIZE
 from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.errors import InvalidMessageError
-from parallax_walk.protocol.forks import is_ancestry_hidden, is_conflict, is_first_history, is_root
-from parallax_walk.protocol.inputs import CatchUp
+from parallax_walk.protocol.forks import is_conflict, is_first_history, is_root
+from parallax_walk.protocol.inputs import CatchUp, LearnChain, LearnWitnessed
+from parallax_walk.protocol.learning import is_descent_hidden
 from parallax_walk.protocol.records import Record
 
 ROUTINE_INTERVAL_S = 2.0
@@ -54,6 +55,7 @@ class Gossip:
             replica.writer.ledger_end,
             self._context.topology.digest,
             self._context.get_time(),
+            witnessed=None if replica.state.witnessed == replica.anchor else replica.witnessed,
         )
         self._spendings.send_changes()
         for neighbor in neighbors:
@@ -76,7 +78,7 @@ class Gossip:
             replica.is_caught_up or anchor.slot,
             self._manifests.identifiers,
         )
-        routine_state = (anchor.slot, replica.writer.ledger_end)
+        routine_state = (anchor.slot, replica.state.witnessed.slot, replica.writer.ledger_end)
         is_changed = routine_state != self._sent_routine_state
         interval_s = ROUTINE_INTERVAL_S if is_changed else UNCHANGED_INTERVAL_S
         if urgent_state != self._sent_urgent_state or now - self._sent_at >= interval_s:
@@ -87,17 +89,23 @@ class Gossip:
     def _learn_newest_certificate(self) -> None:
         """Verify one certificate per interval, instead of one per neighbor."""
         statuses = self._neighbors.list_statuses()
-        if statuses:
-            neighbor, status = max(statuses, key=lambda item: item[1].committed.anchor.position)
-            is_newer = status.committed.anchor.position > self._replica.anchor.position
-            if is_newer and (not self._is_first_certificate(status) or self._is_current(status)):
-                try:
-                    self._replica.learn_chain(status.committed)
-                except InvalidMessageError as error:
-                    self._neighbors.statuses[neighbor] = None
-                    self._context.log_event(
-                        events.MessageRejected(neighbor=neighbor, cause=str(error))
-                    )
+        if not statuses:
+            return
+        neighbor, status = max(statuses, key=lambda item: item[1].committed.anchor.rank)
+        is_newer = status.committed.anchor.rank > self._replica.anchor.rank
+        if is_newer and (not self._is_first_certificate(status) or self._is_current(status)):
+            self._apply_status_input(neighbor, LearnChain(status.committed))
+        chains = ((site, item.witnessed or item.committed) for site, item in statuses)
+        neighbor, witnessed = max(chains, key=lambda item: item[1].anchor.rank)
+        if self._replica.state.witnessed.rank < witnessed.anchor.rank <= self._replica.anchor.rank:
+            self._apply_status_input(neighbor, LearnWitnessed(witnessed))
+
+    def _apply_status_input(self, neighbor: int, event: LearnChain | LearnWitnessed) -> None:
+        try:
+            self._replica.apply_input(event)
+        except InvalidMessageError as error:
+            self._neighbors.statuses[neighbor] = None
+            self._context.log_event(events.MessageRejected(neighbor=neighbor, cause=str(error)))
 
     def _is_first_certificate(self, status: NeighborStatus) -> bool:
         return is_first_history(self._replica.anchor, status.committed.anchor)
@@ -115,15 +123,15 @@ class Gossip:
 
     def _has_caught_up(self) -> bool:
         """Return whether this site knows as much as a caught-up neighbor, or as a majority."""
-        position, topology = self._replica.anchor.position, self._context.topology
+        rank, topology = self._replica.anchor.rank, self._context.topology
         statuses = [status for _, status in self._neighbors.list_statuses()]
         anchors = self._neighbors.get_anchors().values()
-        if any(is_ancestry_hidden(self._replica.anchor, anchor) for anchor in anchors):
+        if any(is_descent_hidden(self._replica.state, anchor) for anchor in anchors):
             return False
         if any(map(self._is_first_certificate, statuses)):
             return False
         for status in statuses:
-            if status.is_caught_up and status.committed.anchor.position <= position:
+            if status.is_caught_up and status.committed.anchor.rank <= rank:
                 return True
         majority, now = topology.static_view.majority_size, self._context.get_time()
         if len(topology.advertisements) < majority:
@@ -132,7 +140,7 @@ class Gossip:
             return False
         self._checked_at = now
         known = [topology.advertisements[site] for site in topology.get_view().reachable]
-        return len(known) >= majority and all(item.boot_position <= position for item in known)
+        return len(known) >= majority and all(item.boot_rank <= rank for item in known)
 
     def _record_round_trip(self, neighbor: int, status: NeighborStatus) -> None:
         """Count only the time that the link's declared delay and rate do not explain."""
@@ -143,8 +151,8 @@ class Gossip:
         context.congestion.record_status(neighbor, status.sent_at, echo_time, context.get_time())
 
     def _receive_status(self, origin: int, status: NeighborStatus) -> None:
-        context = self._context
-        if not status.committed.entries:
+        context, witnessed = self._context, status.witnessed or status.committed
+        if not (status.committed.entries and witnessed.entries):
             raise InvalidMessageError("a neighbor's status has no committed record")
         is_urgent = _get_urgent_fields(status.committed.anchor) != _get_urgent_fields(
             self._replica.anchor
@@ -153,6 +161,8 @@ class Gossip:
         is_first = self._is_first_certificate(status)
         if is_fork or (not is_first and (is_urgent or not self._replica.is_caught_up)):
             self._replica.learn_chain(status.committed)
+        if is_conflict(witnessed.anchor, self._replica.state.witnessed):
+            self._replica.apply_input(LearnWitnessed(witnessed))
         if origin not in self._neighbors.statuses:
             return
         self._record_round_trip(origin, status)

@@ -4,11 +4,11 @@ import msgspec
 
 from parallax_walk.config.manifest import ManifestIdentifier
 from parallax_walk.errors import InvalidMessageError
+from parallax_walk.overlay.router import Branch
 from parallax_walk.overlay.topology import Advertisement
-from parallax_walk.protocol.chain import Chain, Proposal
-from parallax_walk.protocol.leases import Grant
-from parallax_walk.protocol.messages import Message, ProtocolMessage
-from parallax_walk.protocol.records import Ballot, LedgerRow, Position, Record
+from parallax_walk.protocol.chain import Chain, Proposal, TermId
+from parallax_walk.protocol.messages import MemberReply, MemberRequest, Message, ProtocolMessage
+from parallax_walk.protocol.records import Ballot, LedgerRow, Rank, Record
 from parallax_walk.protocol.spending import Spending
 from parallax_walk.protocol.versions import EvaluationReport, Version
 from parallax_walk.status import PauseCause
@@ -28,6 +28,8 @@ class NeighborStatus(Message, frozen=True, tag=2):
     # For the link's round trip: times on the sender's clock, and on the receiver's.
     sent_at: float = 0.0
     echo_time: float | None = None
+    # The newest witnessed record, unless it is `committed`.
+    witnessed: Chain | None = None
 
 
 class ManifestUpdate(Message, frozen=True, tag=3):
@@ -130,23 +132,35 @@ class AncestryRequest(Message, frozen=True, tag=44):
 
 
 class PauseNotice(Message, frozen=True, tag=40):
-    position: Position
+    rank: Rank
     cause: PauseCause
-    missing_sites: list[int]
     restored_sites: list[int]
 
 
-class LeaseRequest(Message, frozen=True, tag=42):
-    """A grant repeats `boot_id` and `requested_at`, which is a time on the sender's clock."""
+class TreeRequest(Message, frozen=True, tag=42):
+    """The recipient answers `request`, and passes it on to `branches`."""
 
-    generation: int
-    boot_id: int
-    requested_at: float
+    caller: int
+    branches: list[Branch]
+    request: MemberRequest
 
 
-class LeaseGrant(Message, frozen=True, tag=43):
-    boot_id: int
-    grant: Grant
+class TreeReply(Message, frozen=True, tag=43):
+    """Replies from the sender's subtree. `is_last` if no member of it has yet to answer."""
+
+    caller: int
+    is_last: bool
+    reply: MemberReply
+
+
+class KeepWeights(Message, frozen=True, tag=46):
+    """Asks a site to hold the weights of `record` on disk until a later one is witnessed."""
+
+    record: Record
+
+
+class WeightsKept(Message, frozen=True, tag=47):
+    record_hash: bytes
 
 
 class VersionList(Message, frozen=True, tag=50):
@@ -187,7 +201,7 @@ class SpendingReply(Message, frozen=True, tag=58):
     # None while the sender may not vote.
     voter_id: int | None
     # The generation and the term that follow the sender's last accepted record.
-    open_term: tuple[int, int]
+    open_term: TermId
 
 
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
@@ -212,8 +226,10 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | SpendingRequest
     | SpendingReply
     | PauseNotice
-    | LeaseRequest
-    | LeaseGrant
+    | TreeRequest
+    | TreeReply
+    | KeepWeights
+    | WeightsKept
     | AncestryRequest
 )
 encode_message = msgspec.msgpack.Encoder().encode

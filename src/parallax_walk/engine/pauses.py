@@ -1,23 +1,23 @@
 """Why the walk cannot advance as seen from one site, and which sites would end the pause."""
 
 from collections import deque
-from collections.abc import Iterable, Set
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.vote_delay import list_slow_required_sites
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import PauseNotice
+from parallax_walk.engine.shortfalls import Shortfall, describe_needed_recovery, find_shortfall
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, explain_damage_pause
 from parallax_walk.engine.versions.review import get_review, is_damage_lasting
+from parallax_walk.protocol.candidate import get_blocking_count
 from parallax_walk.protocol.forks import is_root
-from parallax_walk.protocol.records import Kind, get_quorum_size
-from parallax_walk.protocol.resumption import get_witness_count
+from parallax_walk.protocol.records import Kind
 from parallax_walk.status import REKEY_FIX, PauseCause
 
 MIN_REPORTED_SKIP_COUNT = 4
-BLACKOUT_ADVICE = "; after a power loss, any absent site may hold the newest update, so start all"
 ALTERNATIVES_ADVICE = (
     "; the named sites are one choice that ends the pause, and fewer or other sites may be "
     "enough, so start all that you can"
@@ -97,7 +97,7 @@ def _explain_stale_sites(site: SiteEngine, pause: Pause) -> str:
         return f"{cause}; see `parallax status` there"
     committee, durable = site.replica.anchor.child_acceptors, topology.get_view().durable
     witnesses = [item for item in committee if item.site in durable and topology.is_present(item)]
-    if len(witnesses) >= get_witness_count(committee):
+    if len(witnesses) >= get_blocking_count(committee):
         return f"{cause}; if that lasts, copy its state directory, and start it with an empty one"
     return (
         f"{cause}; do not empty its state directory yet; reboot its machine unless that was "
@@ -107,101 +107,41 @@ def _explain_stale_sites(site: SiteEngine, pause: Pause) -> str:
 
 def _find_missing_sites(site: SiteEngine) -> Pause | None:
     context, replica = site.context, site.replica
-    topology, view = context.topology, context.topology.get_view()
-    committee = replica.anchor.child_acceptors
-    quorum_size = get_quorum_size(len(committee))
-    acceptors = {voter.site for voter in committee}
-    writable = view.durable
-    if not view.has_majority:
-        # An empty site waits only for the majority.
-        writable |= {
-            item for item in view.reachable if topology.advertisements[item].is_catching_up
-        }
-    absent = (acceptors & view.members) - writable
-    writable_count = len(acceptors & writable)
-    continuous_count = sum(v.site in writable and topology.is_present(v) for v in committee)
-    candidates, missing_count = absent, max(0, quorum_size - writable_count)
-    if continuous_count < min(writable_count, quorum_size):
-        # After a reboot, the others must all be heard.
-        missing_count = len(absent)
-    if not replica.is_caught_up:
-        candidates, missing_count = set(), 0
-    advice = ""
-    if (unreachable := view.members - view.reachable) and _needs_all_members(site):
-        candidates = candidates | unreachable
-        missing_count, advice = len(candidates), BLACKOUT_ADVICE
-    reach = f"{len(view.reachable)} of {len(view.members)} sites are reachable{advice}"
+    view, shortfall = context.topology.get_view(), find_shortfall(context, replica.state)
+    reach = f"{len(view.reachable)} of {len(view.members)} sites are reachable"
     if not replica.is_caught_up:
         # A site without a history takes its first certificate only with both.
         is_first = is_root(replica.anchor) and any(
             not is_root(status.committed.anchor) for _, status in site.neighbors.list_statuses()
         )
         conjunction = "and" if is_first else "or"
+        cause = PauseCause.NOT_CAUGHT_UP
         reason = f"this site needs a caught-up neighbor {conjunction} a majority of sites; {reach}"
-        return _create_pause(context, PauseCause.NOT_CAUGHT_UP, reason, candidates, missing_count)
-    if not view.has_majority:
-        reason = f"the walk needs a majority of sites; {reach}"
-        return _create_pause(context, PauseCause.NO_MAJORITY, reason, candidates, missing_count)
-    if (notice := site.notices.get_notice()) and (pause := _explain_notice(site, notice)):
-        return pause
-    if continuous_count >= quorum_size:
-        return None
-    if writable_count + len(absent) < quorum_size:
-        reason = "a quorum of acceptors was removed from the consortium; run `parallax recover`"
-        return Pause(PauseCause.NEEDS_RECOVERY, reason)
-    if writable_count < quorum_size:
-        reason = (
-            f"{writable_count} of {len(committee)} acceptors are reachable and able to write, "
-            f"and a quorum is {quorum_size}{advice}"
-        )
-        return _create_pause(context, PauseCause.NO_QUORUM, reason, candidates, missing_count)
-    reason = "the acceptors have rebooted, and are collecting the state of the other sites"
-    return _create_pause(context, PauseCause.NO_EVIDENCE, reason, candidates, missing_count)
+    elif not view.has_majority:
+        cause, reason = PauseCause.NO_MAJORITY, f"the walk needs a majority of sites; {reach}"
+    elif notice := site.notices.get_notice():
+        return _explain_notice(site, notice)
+    else:
+        return shortfall and _create_pause(context, shortfall)
+    if shortfall is not None and shortfall.cause is PauseCause.NO_EVIDENCE:
+        reason += f"; {shortfall.reason}"
+    elif shortfall is None or not replica.is_caught_up:
+        shortfall = Shortfall(cause, reason)
+    return _create_pause(context, shortfall._replace(cause=cause, reason=reason))
 
 
-def _needs_all_members(site: SiteEngine) -> bool:
-    """Return whether this site sees signs of a blackout, and too few witnesses to do without."""
-    topology, anchor = site.context.topology, site.replica.anchor
-    view, committee = topology.get_view(), anchor.child_acceptors
-    reachable = [voter for voter in committee if voter.site in view.reachable]
-    has_witnesses = sum(map(topology.is_present, reachable)) >= get_witness_count(committee)
-    if anchor.kind is Kind.GENESIS or has_witnesses:
-        return False
-    if reachable:
-        return not all(map(topology.is_present, reachable))
-    # A process that cannot keep its voter id takes its boot id.
-    has_rebooted = site.context.voter.voter_id == site.context.holder.boot_id
-    return has_rebooted and not site.replica.has_rejoined
-
-
-def _explain_notice(site: SiteEngine, notice: PauseNotice) -> Pause | None:
+def _explain_notice(site: SiteEngine, notice: PauseNotice) -> Pause:
     context, view = site.context, site.context.topology.get_view()
     unreachable = view.members - view.reachable
     if notice.cause is PauseCause.NO_WEIGHTS:
         reason = (
-            "no reachable site has the newest weights; start any site that may have them, "
-            "or run `parallax recover`"
+            "no reachable site has the newest weights, which hold the updates up to step "
+            f"{site.replica.anchor.step}; start any site that may have them, or accept their loss "
+            "with `parallax recover`"
         )
         return Pause(notice.cause, reason, tuple(sorted(unreachable)), len(unreachable))
     restored = ", ".join(map(context.get_site_id, notice.restored_sites))
-    if notice.cause is PauseCause.NEEDS_RECOVERY:
-        event = f"{restored} lost state" if restored else "a required site was removed"
-        advice = f"start the {len(unreachable)} absent sites if possible, and " * bool(unreachable)
-        reason = f"{event}, and a lost vote cannot be ruled out; {advice}run `parallax recover`"
-        return Pause(notice.cause, reason)
-    if not (missing := set(notice.missing_sites) - view.durable):
-        return None
-    if restored:
-        reason = (
-            f"{restored} lost state, so only acceptors that have not rebooted can rule out a lost "
-            "vote; if the required sites have rebooted too, run `parallax recover` once they answer"
-        )
-    else:
-        reason = (
-            "the acceptors have rebooted, so every site must answer, because any may hold the "
-            f"newest update; {len(missing)} more must answer"
-        )
-    return _create_pause(context, notice.cause, reason, missing, len(missing))
+    return Pause(notice.cause, describe_needed_recovery(context, f"{restored} lost state"))
 
 
 def _find_idle_cause(site: SiteEngine) -> Pause | None:
@@ -251,14 +191,15 @@ def _find_idle_cause(site: SiteEngine) -> Pause | None:
     return None
 
 
-def _create_pause(
-    context: Context, cause: PauseCause, reason: str, candidates: Set[int], count: int
-) -> Pause:
-    """Name sites that bring `count` of `candidates`, their links to this site, and a majority."""
+def _create_pause(context: Context, shortfall: Shortfall) -> Pause:
+    """Name sites that end `shortfall`, with their links to this site, and a majority."""
+    cause, reason, candidates, count, member_count = shortfall
     view = context.topology.get_view()
+    if view.has_majority and not count and cause is not PauseCause.NOT_CAUGHT_UP:
+        return Pause(cause, reason)
     parents = _find_nearest_paths(context)
     adjacent = {site for site, parent in parents.items() if parent in view.reachable}
-    deficit = max(0, view.majority_size - len(view.reachable))
+    deficit = max(member_count, view.majority_size - len(view.reachable))
     choices = candidates if count else adjacent
     interchangeable = choices & (adjacent | view.reachable)
     if len(interchangeable) >= max(count, deficit):
@@ -274,7 +215,7 @@ def _create_pause(
     nearest = [*(candidates & view.reachable), *(site for site in parents if site in candidates)]
     required = set(_list_path_sites(parents, nearest[:count]))
     for site in parents:
-        if len(required | view.reachable) < view.majority_size:
+        if len(required | view.reachable) < len(view.reachable) + deficit:
             required.add(site)
     has_alternatives = count < len(candidates) or not required <= candidates
     reason += ALTERNATIVES_ADVICE * has_alternatives

@@ -21,6 +21,9 @@ class Writer(Protocol):
     @property
     def storage_error(self) -> str | None: ...
 
+    @property
+    def last_final_slot(self) -> int: ...
+
     def add_rows(self, rows: Iterable[LedgerRow]) -> None: ...
 
     def set_value(self, key: str, value: bytes) -> None: ...
@@ -33,11 +36,15 @@ class Writer(Protocol):
 class ReplicaView(Protocol):
     @property
     def anchor(self) -> Record:
-        """The newest record that this site knows to be committed."""
+        """The newest record that this site knows to be certified. It can still be abandoned."""
 
     @property
     def committed(self) -> Chain:
         """The anchor with its certificate."""
+
+    @property
+    def witnessed(self) -> Chain:
+        """The newest entry that this site knows to be final. The anchor is it, or extends it."""
 
     @property
     def latest(self) -> Proposal:
@@ -51,7 +58,7 @@ class ReplicaView(Protocol):
 
     @property
     def has_rejoined(self) -> bool:
-        """Whether a quorum has confirmed the anchor since this process started."""
+        """Whether a round since this start has shown that `witnessed` has all that preceded it."""
 
     @property
     def has_left_fork(self) -> bool:
@@ -68,6 +75,12 @@ class ReplicaView(Protocol):
         """Name the published versions whose files this site has or will fetch."""
 
     def add_commit_listener(self, listener: CommitListener) -> None: ...
+
+    def add_witness_listener(self, listener: CommitListener) -> None:
+        """`listener` gets the newly witnessed records that this site knows, oldest first."""
+
+    def may_publish(self, parent: Record) -> bool:
+        """Return False while a replaced committee may confirm the published step of `parent`."""
 
 
 @dataclass(slots=True, eq=False)

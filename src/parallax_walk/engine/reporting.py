@@ -15,7 +15,8 @@ from parallax_walk.walk.state import decode_walk_state
 def get_node_status(
     site: SiteEngine, is_revoked: bool = False, key_error: str | None = None
 ) -> NodeStatus:
-    context, replica, anchor = site.context, site.replica, site.replica.anchor
+    context, replica, anchor = site.context, site.replica, site.replica.state.witnessed
+    holder, committee = replica.anchor.next_holder, replica.anchor.child_acceptors
     view, live = context.topology.get_view(), site.neighbors.list_live()
     configured = [edge.neighbor for edge in context.topology.static_view.edges[context.site]]
     pause = get_pause(site, is_revoked, key_error)
@@ -41,9 +42,9 @@ def get_node_status(
         step=anchor.step,
         weights_hash=anchor.weights_hash.hex(),
         published_step=anchor.published.step,
-        holder=context.get_site_id(anchor.next_holder.site) if anchor.next_holder else None,
+        holder=context.get_site_id(holder.site) if holder else None,
         route=_get_site_ids(context, list(route)),
-        acceptors=_get_site_ids(context, [voter.site for voter in anchor.child_acceptors]),
+        acceptors=_get_site_ids(context, [voter.site for voter in committee]),
         commit_age_s=context.get_time() - replica.committed_at,
         pause_reason=pause.reason if pause else None,
         required_sites=_get_site_ids(context, list(pause.sites if pause else ())),
@@ -85,7 +86,7 @@ def list_site_statuses(site: SiteEngine) -> list[SiteStatus]:
 
 
 def list_version_statuses(site: SiteEngine) -> list[VersionStatus]:
-    review = site.replica.anchor.review
+    review = site.replica.state.witnessed.review
     return describe_versions(site.context.manifest, review, site.publisher.list_published())
 
 

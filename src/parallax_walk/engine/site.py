@@ -6,25 +6,28 @@ timeouts and retries.
 """
 
 from parallax_walk.engine import events, timeouts
+from parallax_walk.engine.consensus.coordinator import Coordinator
 from parallax_walk.engine.consensus.fork_checks import ForkChecks
 from parallax_walk.engine.consensus.holder_role import HolderRole
+from parallax_walk.engine.consensus.member_calls import MemberCalls
 from parallax_walk.engine.consensus.notices import Notices
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.quorum_reads import QuorumReads
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.recovery import RecoveryPlanner
 from parallax_walk.engine.consensus.regenerator import Regenerator
+from parallax_walk.engine.consensus.replacer import Replacer
 from parallax_walk.engine.consensus.replica import Replica
-from parallax_walk.engine.consensus.resumer import Resumer
 from parallax_walk.engine.consensus.spending_quorum import SpendingQuorum
 from parallax_walk.engine.consensus.surveys import Surveys
 from parallax_walk.engine.consensus.vote_delay import list_slow_required_sites
 from parallax_walk.engine.consensus.watchdog import Watchdog
+from parallax_walk.engine.consensus.weight_keeper import WeightKeeper
+from parallax_walk.engine.consensus.witnessed_view import create_witnessed_view
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import SLOW_MESSAGE
 from parallax_walk.engine.gossip import Gossip
 from parallax_walk.engine.host import Host
-from parallax_walk.engine.leases import LeaseKeeper
 from parallax_walk.engine.ledger.sync import LedgerSync
 from parallax_walk.engine.manifests import ManifestKeeper, load_newest_manifest
 from parallax_walk.engine.messages import Propose
@@ -63,29 +66,32 @@ class SiteEngine:
         self.replica = replica = Replica(context, weights)
         self.neighbors = neighbors = Neighbors()
         self.manifests = ManifestKeeper(context, replica, neighbors, signed_manifest)
-        self.publisher = Publisher(context, replica, weights, neighbors, retained_version_count)
+        witnessed = create_witnessed_view(replica)
+        self.publisher = Publisher(context, witnessed, weights, neighbors, retained_version_count)
         self._quorum_reads = quorum_reads = QuorumReads(context, replica)
-        self.reads = Reads(context, replica, self.publisher, quorum_reads)
-        self._leases = LeaseKeeper(context, replica)
+        self.reads = Reads(context, witnessed, self.publisher, quorum_reads)
+        calls = MemberCalls(context, replica)
+        self._coordinator = Coordinator(context, replica, calls)
+        self._weight_keeper = WeightKeeper(context, replica, weights)
         self._surveys = Surveys(context, replica)
         self.notices = notices = Notices(context, replica)
         self._fork_checks = ForkChecks(context, replica, neighbors)
-        resumer = Resumer(context, replica, self._surveys, notices)
+        self._replacer = Replacer(context, replica, weights, calls, notices)
         self.recovery_planner = RecoveryPlanner(
             context, replica, self._surveys, self.publisher.archive
         )
         self.spendings = spendings = SpendingTable(context, replica.writer, neighbors)
         self.spending_quorum = SpendingQuorum(context, replica, spendings)
         self._link_state = link_state = LinkState(
-            context, neighbors, spendings, replica.anchor.position
+            context, neighbors, spendings, replica.anchor.rank
         )
         self._gossip = Gossip(context, replica, neighbors, link_state, self.manifests, spendings)
-        self._ledger_sync = LedgerSync(context, replica, neighbors, replica.report_fork)
+        self._ledger_sync = LedgerSync(context, witnessed, neighbors, replica.report_fork)
         sender = HandoffSender(context, replica)
         self._proposer = proposer = Proposer(context, replica, sender, spendings)
         self._watchdog = watchdog = Watchdog(context, replica, weights)
         self._regenerator = Regenerator(
-            context, replica, weights, watchdog, proposer, resumer, notices
+            context, replica, weights, watchdog, proposer, self._surveys, notices
         )
         self._receiver = receiver = ReceiverRole(context, replica, weights)
         self._lookahead = Lookahead(context, replica, weights, self.publisher, proposer.sender)
@@ -122,6 +128,7 @@ class SiteEngine:
             self._holder.is_busy
             or self._proposer.is_busy
             or self.is_handing_off
+            or self._awaits_save()
             or (is_acceptor and is_replaceable)
         )
 
@@ -174,7 +181,6 @@ class SiteEngine:
         self._detect_suspension(now)
         self._detect_congestion(now)
         self._advertise()
-        self._leases.poll()
         # The order puts the handoff's critical path first.
         self._holder.poll()
         self.weights.follow_chain(self.replica.latest.chain, self.replica.is_caught_up)
@@ -185,6 +191,9 @@ class SiteEngine:
             self.replica.apply_input(AcceptLatest())
         self._regenerator.poll()
         self._proposer.poll()
+        self._weight_keeper.poll()
+        self._coordinator.poll(self._quorum_reads.is_read_overdue)
+        self._replacer.poll()
         self.publisher.poll()
         self.weights.poll()
         self.spending_quorum.poll()
@@ -237,12 +246,23 @@ class SiteEngine:
         neighbors = congestion.update_links(self.neighbors.list_live(), now)
         self._link_state.advertise(congested_neighbors=neighbors)
 
+    def _awaits_save(self) -> bool:
+        """Return whether a witness round will soon let this site acknowledge an update."""
+        state = self.replica.state
+        saves = (save for save in state.pending_saves.values() if save.is_committed)
+        return (
+            any(save.entry.record.slot > state.witnessed.slot for save in saves)
+            and self.context.can_witness(state.anchor)
+            and self._coordinator.find_coordinator() is not None
+        )
+
     def _is_busy(self) -> bool:
         return (
             self.replica.is_acceptor_site
             or not self.replica.is_caught_up
             or self._holder.is_busy
             or self._proposer.is_busy
+            or self._replacer.is_candidate
             or self.weights.is_busy
             or self.reads.is_busy
             or self.context.suspensions.is_measuring
@@ -272,6 +292,7 @@ class SiteEngine:
             is_catching_up=can_write and not (state.is_caught_up or state.is_stale),
             is_unstable=self.context.suspensions.is_unstable,
             is_durable=is_durable,
+            is_witness=can_write and not state.identity.has_lost_state,
             has_slow_disk=has_slow_disk,
             voter_id=voter_id,
             manifest_serial=self.manifests.get_stored_serial(),
@@ -311,6 +332,8 @@ class SiteEngine:
     def _get_pinned_hashes(self) -> list[bytes]:
         return [
             *self.replica.get_pinned_hashes(),
+            *self._weight_keeper.list_pinned_hashes(),
+            *self._replacer.list_pinned_hashes(),
             *self.publisher.archive.get_pinned_hashes(),
         ]
 

@@ -49,13 +49,25 @@ SURVEY_TIMEOUT_S = 5.0
 MIN_READ_ROUND_INTERVAL_S = 0.01
 READ_RETRY_INTERVAL_S = 0.25
 READ_TIMEOUT_S = 6.0
-REJOIN_RETRY_INTERVAL_S = 2.0
 
-# An acceptor renews its majority lease when this much of it remains. It asks the nearest sites,
-# and after the timeout all others.
-LEASE_RENEWAL_MARGIN_S = 9.0
-LEASE_FIRST_REQUEST_TIMEOUT_S = 1.0
-LEASE_RESEND_INTERVAL_S = 0.5
+# Witness rounds. Each costs every member a write, so a larger consortium has fewer.
+ROUND_INTERVAL_PER_MEMBER_S, MAX_ROUND_INTERVAL_S = 0.02, 1.0
+# A round without a quorum is followed by another after this time, which doubles up to the limit.
+ROUND_RETRY_INTERVAL_S, MAX_ROUND_RETRY_INTERVAL_S = 0.5, 4.0
+# The longest that a round waits for further disks to store the weights of its certificate.
+WEIGHT_COPY_TIMEOUT_S = 1.0
+# A site whose subtree has not answered a call completely passes on replies at this interval.
+PARTIAL_REPLY_INTERVAL_S = 0.2
+# An acceptor asks to renew its read lease when this much of it remains. If no new certificate
+# needs a round, the requests wait for the idle interval.
+LEASE_RENEWAL_MARGIN_S, IDLE_ROUND_INTERVAL_S = 12.0, 6.0
+CONFIRMATION_RESEND_INTERVAL_S = 2.0
+
+# Replacing a committee. Acceptors that are running but cannot vote get longer to recover.
+REPLACEMENT_DELAY_S, UNWRITABLE_REPLACEMENT_DELAY_S = 1.5, 12.0
+# The time that a call with a quorum waits for the other reachable members.
+REPLACEMENT_GRACE_S = 2.0
+REPLACEMENT_RETRY_INTERVAL_S = 3.0
 
 # Reporting a pause
 NOTICE_INTERVAL_S, NOTICE_LIFETIME_S = 1.0, 5.0

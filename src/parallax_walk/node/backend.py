@@ -69,7 +69,7 @@ class SiteBackend:
 
     def get_newest_record(self) -> tuple[Record, float]:
         replica = self._site.replica
-        return replica.anchor, self._site.context.get_time() - replica.committed_at
+        return replica.state.witnessed, self._site.context.get_time() - replica.committed_at
 
     def list_sites(self) -> list[SiteStatus]:
         context, committee = self._site.context, self._site.replica.anchor.child_acceptors
@@ -133,13 +133,13 @@ class SiteBackend:
             await asyncio.sleep(0.05)
 
     async def read_ledger(self, first_slot: int, limit: int) -> list[Record]:
-        host = self._host
+        host, last_slot = self._host, self._site.replica.writer.last_final_slot
         rows: list[LedgerRow] = await wait_for_callback(
             lambda callback: self._site.context.disk.run_read(
                 lambda: host.disk.store.read_rows(first_slot, limit), callback
             )
         )
-        return [row.record for row in rows]
+        return [row.record for row in rows if row.record.slot <= last_slot]
 
     async def install_manifest(self, signed_manifest: bytes) -> None:
         self._site.install_manifest(signed_manifest)

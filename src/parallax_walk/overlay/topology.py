@@ -5,7 +5,7 @@ import dataclasses
 import msgspec
 from blake3 import blake3
 
-from parallax_walk.protocol.records import Holder, Voter
+from parallax_walk.protocol.records import Holder, Rank, Voter
 from parallax_walk.walk.link_rates import SiteEdges, find_links_with_slow_detours
 from parallax_walk.walk.view import UNSTABLE_DELAY_S, NetworkView
 
@@ -17,8 +17,8 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sequence: int
     boot_id: int
     voter_id: int
-    # Generation and slot of the newest certificate on disk when the process started.
-    boot_position: tuple[int, int]
+    # That of the newest certificate on disk when the process started.
+    boot_rank: Rank
     neighbors: tuple[int, ...] = ()
     is_trainable: bool = False
     is_durable: bool = False
@@ -34,6 +34,8 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_catching_up: bool = False
     # The neighbors whose control messages have waited for seconds on their links to this site.
     congested_neighbors: tuple[int, ...] = ()
+    # The site can write and has not lost its state, so it counts in quorums of members.
+    is_witness: bool = False
 
 
 def _hash_advertisement(advertisement: Advertisement) -> int:
@@ -57,6 +59,8 @@ class Topology:
         self._trainable: set[int] = set()
         self._durable: set[int] = set()
         self._saving: set[int] = set()
+        self._witnesses: set[int] = set()
+        self._reachable_witnesses: frozenset[int] = frozenset()
         self.set_static_view(static_view)
 
     def set_static_view(self, static_view: NetworkView) -> None:
@@ -83,6 +87,7 @@ class Topology:
         (self._trainable.add if advertisement.is_trainable else self._trainable.discard)(site)
         (self._durable.add if advertisement.is_durable else self._durable.discard)(site)
         (self._saving.add if advertisement.is_saving else self._saving.discard)(site)
+        (self._witnesses.add if advertisement.is_witness else self._witnesses.discard)(site)
         if advertisement.is_unstable != (known is not None and known.is_unstable):
             self._stale_sites.update(advertisement.neighbors)
         old_congested = known.congested_neighbors if known else ()
@@ -100,6 +105,7 @@ class Topology:
         if self._is_view_stale:
             self._is_view_stale = False
             self._view = self._ready_view = view = self._compute_view()
+            self._reachable_witnesses = view.reachable & self._witnesses
             if saving := view.reachable & self._saving & self.static_view.trainable:
                 self._ready_view = dataclasses.replace(view, trainable=view.trainable | saving)
         return self._view
@@ -108,6 +114,11 @@ class Topology:
         """Like `get_view`, but `trainable` includes the sites that only wait for their disks."""
         self.get_view()
         return self._ready_view
+
+    def get_witnesses(self) -> frozenset[int]:
+        """Return the reachable sites that count in quorums of members."""
+        self.get_view()
+        return self._reachable_witnesses
 
     def is_running(self, holder: Holder) -> bool:
         return holder.site in self.get_view().reachable and self.get_holder(holder.site) == holder

@@ -27,7 +27,7 @@ class AcceptorState(msgspec.Struct, frozen=True, array_like=True):
 def learn_commit(state: AcceptorState, committed: Chain) -> AcceptorState:
     """Advance to the anchor of `committed`, keeping the accepted records that descend from it."""
     anchor = committed.anchor
-    if anchor.position <= state.chain.anchor.position:
+    if anchor.rank <= state.chain.anchor.rank:
         return state
     ballot = anchor.child_ballot
     if get_term_id(anchor) != get_term_id(state.chain.anchor):

@@ -9,12 +9,14 @@ A record that closes its term must be committed before any later record gets a v
 created beyond it are speculative and belong to the initial ballot of the next term.
 """
 
+from collections.abc import Iterable
+
 import msgspec
 
 from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, Entry, Record, Voter
 
-# The generation and the term.
-TermId = tuple[int, int]
+# The generation, the configuration and the term.
+TermId = tuple[int, Ballot, int]
 
 
 class Chain(msgspec.Struct, frozen=True, array_like=True):
@@ -49,7 +51,7 @@ class Chain(msgspec.Struct, frozen=True, array_like=True):
     def rebase(self, committed: "Chain") -> "Chain | None":
         """Re-anchor at `committed.anchor` if it is newer. Return None if it is not an entry."""
         anchor = committed.anchor
-        if anchor.position <= self.anchor.position:
+        if anchor.rank <= self.anchor.rank:
             return self
         index = anchor.slot - self.anchor.slot
         if 0 < index < len(self.entries) and self.entries[index].record.hash == anchor.hash:
@@ -99,5 +101,10 @@ def create_root_chain(entry: Entry) -> Chain:
 
 
 def get_term_id(anchor: Record) -> TermId:
-    """Return the generation and term that are open once `anchor` is committed."""
-    return anchor.generation, anchor.child_term
+    """Return the term that is open once `anchor` is committed."""
+    return anchor.generation, anchor.configuration, anchor.child_term
+
+
+def select_newest(chains: Iterable[Chain]) -> Chain:
+    """Return the first of `chains` whose anchor has the highest rank."""
+    return max(chains, key=lambda chain: chain.anchor.rank)

@@ -4,27 +4,23 @@ from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
-from parallax_walk.protocol import surveys
-from parallax_walk.protocol.candidate import select_promised_chain
+from parallax_walk.protocol.candidate import (
+    select_participants,
+    select_promised_chain,
+    select_resumed_chain,
+)
 from parallax_walk.protocol.chain import Chain, Proposal, get_term_id
-from parallax_walk.protocol.committees import is_committee_too_small
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.holder import send_proposal
 from parallax_walk.protocol.learning import learn_chain
 from parallax_walk.protocol.messages import Promise, PromiseRequest, Reject
-from parallax_walk.protocol.outputs import Ready, ReportSurvey
-from parallax_walk.protocol.records import Ballot, Entry, Voter
-from parallax_walk.protocol.resumption import (
-    ResumptionPlan,
-    judge_reports,
-    plan_resumption,
-    select_resumed_chain,
-)
+from parallax_walk.protocol.outputs import Ready
+from parallax_walk.protocol.records import Ballot, Committee, Entry, Voter
 from parallax_walk.protocol.state import Candidacy, ReplicaState
 
 
-def open_ballot(ready: Ready, seen_ballots: Iterable[Ballot], plan: ResumptionPlan | None) -> None:
-    """Create a ballot above `seen_ballots` and every ballot that this process knows."""
+def create_ballot(ready: Ready, seen_ballots: Iterable[Ballot]) -> Ballot:
+    """Return a new ballot above `seen_ballots` and every ballot that this process knows."""
     state = ready.state
     known = (
         state.own_ballot,
@@ -34,37 +30,28 @@ def open_ballot(ready: Ready, seen_ballots: Iterable[Ballot], plan: ResumptionPl
         *seen_ballots,
     )
     ballot = Ballot(max(item.number for item in known) + 1, *state.holder)
-    ready.update_state(own_ballot=ballot, candidacy=Candidacy(ballot, plan))
+    ready.update_state(own_ballot=ballot)
+    return ballot
 
 
-def open_resumption(ready: Ready, environment: Environment, survey_id: int) -> None:
-    """Open a ballot if every reachable site has reported, and the reports rule out a lost vote."""
-    surveys.drop_stale_replies(ready, environment, survey_id)
-    committed, reports = ready.state.committed, surveys.get_reports(ready.state, survey_id)
-    membership = environment.get_membership()
-    if membership.reachable - reports.keys():
-        return
-    members, writable_sites = membership.members, membership.durable
-    removed_site_count = len(environment.site_keys) - len(members)
-    is_manifest_committed = committed.anchor.manifest_serial == environment.manifest_serial
-    legacy_count = (
-        removed_site_count if is_manifest_committed else environment.upgrade_removed_count
+def open_ballot(ready: Ready, environment: Environment, seen_ballots: Iterable[Ballot]) -> None:
+    participants = list_participants(ready.state, environment)
+    ready.update_state(candidacy=Candidacy(create_ballot(ready, seen_ballots), participants))
+
+
+def list_participants(state: ReplicaState, environment: Environment) -> Committee:
+    """Return the voters of a resumption, if the open term needs one and can have one."""
+    committee, durable = state.anchor.child_acceptors, environment.get_membership().durable
+    sites = (voter.site for voter in committee if voter.site in durable)
+    return select_participants(
+        committee, (Voter(site, environment.get_process(site).voter_id) for site in sites)
     )
-    decision = judge_reports(
-        committed, reports, members, writable_sites, removed_site_count, legacy_count
-    )
-    ready.immediate_outputs.append(ReportSurvey(decision))
-    if decision.rule is None or decision.missing_sites:
-        return
-    if plan := plan_resumption(committed, decision.rule, reports, members, writable_sites):
-        open_ballot(ready, plan.list_ballots(), plan)
 
 
 def request_promises(ready: Ready) -> None:
     state = ready.state
     if candidacy := state.candidacy:
-        participants = candidacy.plan.participants if candidacy.plan else ()
-        request = PromiseRequest(state.committed, candidacy.ballot, participants)
+        request = PromiseRequest(state.committed, candidacy.ballot, candidacy.participants)
         ready.send_now([voter.site for voter in state.anchor.child_acceptors], request)
 
 
@@ -102,16 +89,8 @@ def select_elected_chain(
     """
     if state.candidacy is None:
         return None
-    committed, plan, promises = state.committed, state.candidacy.plan, state.candidacy.promises
+    committed, promises = state.committed, state.candidacy.promises
     unobtainable_hashes = unobtainable_hashes - {committed.anchor.hash}
-    if plan is not None:
-        refused_hashes = {
-            entry.record.hash
-            for report in plan.reports.values()
-            for entry in report.latest.chain.entries[1:]
-            if is_committee_too_small(entry.record, environment)
-        } - {committed.anchor.hash}
-        return select_resumed_chain(committed, plan, promises, refused_hashes | unobtainable_hashes)
     reachable = environment.get_membership().reachable
     avoided_voters = {
         voter
@@ -120,6 +99,8 @@ def select_elected_chain(
         or voter.site not in reachable
         or environment.get_process(voter.site).voter_id != voter.voter_id
     }
+    if participants := state.candidacy.participants:
+        return select_resumed_chain(committed, participants, promises, avoided_voters)
     return select_promised_chain(committed, promises, avoided_voters)
 
 
@@ -138,7 +119,7 @@ def propose_elected(
             raise ValueError(f"slot {child.record.slot} does not extend the elected chain")
         chain = chain.append_entry(child)
     # Processes that the committee does not name may vote for nothing but the end of the term.
-    if candidacy.plan is not None and not chain.closes_term:
+    if candidacy.participants and not chain.closes_term:
         raise ValueError("a resumption must close the term")
     ready.update_state(candidacy=None)
     send_proposal(ready, Proposal(candidacy.ballot, chain))

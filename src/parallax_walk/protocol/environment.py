@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence, Set
 from typing import NamedTuple, Protocol
 
 from parallax_walk.protocol.inventory import Inventory
+from parallax_walk.protocol.records import MemberList
 
 
 class Process(NamedTuple):
@@ -36,8 +37,8 @@ class Environment(Protocol):
         """The public keys in the manifest, by site index."""
 
     @property
-    def upgrade_removed_count(self) -> int:
-        """The removed sites in the last manifest that a release before 0.5.0 stored here."""
+    def member_list(self) -> MemberList:
+        """The members in the manifest."""
 
     @property
     def stored_generation(self) -> int:
@@ -48,12 +49,8 @@ class Environment(Protocol):
         """Whether this site reaches a majority of members, and knows no conflicting manifest."""
 
     @property
-    def has_lease(self) -> bool:
-        """Whether the majority lease of `leases` is valid now."""
-
-    @property
-    def has_lapsed_lease(self) -> bool:
-        """Whether that lease and the grace period of a new acceptor have both ended."""
+    def time(self) -> float:
+        """The seconds on this process's monotonic clock. Only read leases depend on it."""
 
     @property
     def can_write(self) -> bool: ...

@@ -45,7 +45,7 @@ def is_conflict(first: Record, second: Record) -> bool:
         return newer.parent_hash != older.hash
     if older.epoch > newer.epoch or older.term > newer.term or older.step > newer.step:
         return True
-    return has_other_election(older, newer)
+    return older.configuration > newer.configuration or has_other_election(older, newer)
 
 
 def is_root(record: Record) -> bool:
@@ -86,6 +86,24 @@ def has_same_election(first: Record, second: Record) -> bool:
     """Return whether those ancestors descend from one election, which has a single line."""
     ids = _get_election_ids(first, second)
     return None not in ids and len(ids) == 1
+
+
+def find_common_slot(first: Record, second: Record) -> int:
+    """Return the last slot in which two records of a generation show the same ancestor, or -1."""
+    last_slot = min(first.slot, second.slot)
+    slots = {last_slot}
+    for record in (first, second):
+        slots.update([record.election_slot - 1], (item - 1 for item, _ in record.earlier_elections))
+    for slot in sorted(slots, reverse=True):
+        ids = {_get_election_id(first, slot), _get_election_id(second, slot)}
+        if slot <= last_slot and None not in ids and len(ids) == 1:
+            return slot
+    return -1
+
+
+def is_ancestor(record: Record, descendant: Record) -> bool:
+    """Return whether `descendant` shows that it is `record`, or extends it in its generation."""
+    return record.slot <= descendant.slot and is_same_history(record, descendant)
 
 
 def _get_election_ids(first: Record, second: Record) -> set[int | None]:

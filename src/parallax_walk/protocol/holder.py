@@ -35,8 +35,8 @@ def take_token(ready: Ready, expects_save: bool) -> None:
         return
     entry, tail = state.latest.chain.entries[-1], state.latest.chain.tail
     # A record before the anchor can never be the tail again.
-    taken = {key: item for key, item in state.taken_tokens.items() if item >= state.anchor.position}
-    ready.update_state(taken_tokens={**taken, tail.hash: tail.position}, held_token=tail.hash)
+    taken = {key: item for key, item in state.taken_tokens.items() if item >= state.anchor.rank}
+    ready.update_state(taken_tokens={**taken, tail.hash: tail.rank}, held_token=tail.hash)
     if expects_save and tail.kind is Kind.UPDATE:
         save = PendingSave(entry, is_committed=tail.hash == state.anchor.hash)
         ready.update_state(pending_saves={**state.pending_saves, tail.hash: save})
@@ -76,12 +76,11 @@ def create_child(
         "walk_state_hash": compute_hash(walk_state),
         "visit": None,
         "recovery": None,
+        "is_refounding": False,
     } | changes
     if fields["ballot"] != parent.child_ballot:
         digest = compute_hash(parent.hash + msgspec.msgpack.encode(fields["ballot"]))
         fields |= {"election_slot": parent.slot + 1, "election_id": int.from_bytes(digest[:4])}
         elections = ((parent.election_slot, parent.election_id), *parent.earlier_elections)
         fields["earlier_elections"] = elections[:MAX_EARLIER_ELECTION_COUNT]
-    if kind is Kind.RECOVER:
-        fields.setdefault("removed_site_count", None)
     return Entry(parent.replace_fields(**fields), walk_state)

@@ -9,7 +9,12 @@ import msgspec
 
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.forks import Fork
-from parallax_walk.protocol.messages import ProtocolMessage
+from parallax_walk.protocol.messages import (
+    MemberReply,
+    MemberRequest,
+    ProtocolMessage,
+    ReplacementPhase,
+)
 from parallax_walk.protocol.records import Ballot, Entry, Record
 from parallax_walk.protocol.rejoin import Identity
 
@@ -20,7 +25,7 @@ class _Input(msgspec.Struct, frozen=True):
 
 class Receive(_Input, frozen=True):
     origin: int
-    message: ProtocolMessage
+    message: ProtocolMessage | MemberRequest | MemberReply
 
 
 class ReceiveProposal(_Input, frozen=True):
@@ -33,6 +38,12 @@ class ReceiveProposal(_Input, frozen=True):
 
 class LearnChain(_Input, frozen=True):
     """A message outside consensus carried a certificate."""
+
+    chain: Chain
+
+
+class LearnWitnessed(_Input, frozen=True):
+    """A neighbor knows that the anchor of `chain` is witnessed."""
 
     chain: Chain
 
@@ -90,12 +101,6 @@ class OpenBallot(_Input, frozen=True):
     seen_ballots: Sequence[Ballot]
 
 
-class OpenResumption(_Input, frozen=True):
-    """Stand for a resumption, if the replies to the survey allow it."""
-
-    survey_id: int
-
-
 class RequestPromises(_Input, frozen=True):
     pass
 
@@ -108,6 +113,27 @@ class ProposeElected(_Input, frozen=True):
 
     child: Entry | None
     unobtainable_hashes: Set[bytes]
+
+
+class StartWitnessRound(_Input, frozen=True):
+    """`call_id` exceeds that of every earlier round, and no earlier process used it."""
+
+    call_id: int
+    committed: Chain
+
+
+class RequestReplacement(_Input, frozen=True):
+    """Call the members in `phase`. Each phase after the pre-vote needs a quorum in the last."""
+
+    call_id: int
+    phase: ReplacementPhase
+
+
+class ProposeReplacement(_Input, frozen=True):
+    """`child` extends one of `replacement.list_parents`. `signature` is its author's vote."""
+
+    child: Entry
+    signature: bytes
 
 
 class OpenSurvey(_Input, frozen=True):
@@ -136,9 +162,7 @@ class FinishReads(_Input, frozen=True):
 
 
 class FinishRejoin(_Input, frozen=True):
-    """`arrival_id` is that of a read that this process opened."""
-
-    arrival_id: int
+    """More may be witnessed, or more acceptors may have replied."""
 
 
 Input = (
@@ -156,7 +180,10 @@ Input = (
     | ProposeChild
     | AcknowledgeSaves
     | OpenBallot
-    | OpenResumption
+    | LearnWitnessed
+    | StartWitnessRound
+    | RequestReplacement
+    | ProposeReplacement
     | RequestPromises
     | ProposeElected
     | OpenSurvey

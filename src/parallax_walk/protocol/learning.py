@@ -1,10 +1,19 @@
-"""Which certificates a site adopts, what it then knows to be committed, and when it stops."""
+"""Which certificates a site adopts, which of them it knows as witnessed, and when it stops."""
+
+from msgspec.structs import replace
 
 from parallax_walk.errors import UnknownSiteError
 from parallax_walk.protocol.acceptor import learn_commit
-from parallax_walk.protocol.chain import Chain, create_root_chain, get_term_id
+from parallax_walk.protocol.chain import Chain, create_root_chain, get_term_id, select_newest
 from parallax_walk.protocol.environment import Environment
-from parallax_walk.protocol.forks import Fork, is_ancestry_hidden, is_conflict, is_first_history
+from parallax_walk.protocol.forks import (
+    Fork,
+    find_common_slot,
+    is_ancestor,
+    is_ancestry_hidden,
+    is_conflict,
+    is_first_history,
+)
 from parallax_walk.protocol.outputs import AdvertiseVoter, Ready
 from parallax_walk.protocol.records import (
     INITIAL_BALLOT,
@@ -15,7 +24,7 @@ from parallax_walk.protocol.records import (
     Record,
 )
 from parallax_walk.protocol.rejoin import Identity, list_intact_ids
-from parallax_walk.protocol.state import PendingSave, ReplicaState
+from parallax_walk.protocol.state import PendingSave, ReplicaState, WitnessState
 from parallax_walk.protocol.verification import check_chain, verify_certificate
 
 
@@ -44,18 +53,23 @@ def check_certificate(environment: Environment, record: Record, certificate: Cer
 def commit_chain(ready: Ready, committed: Chain) -> None:
     """Adopt `committed`, a single entry whose certificate has been verified."""
     state, anchor = ready.state, committed.anchor
-    anchor_row = LedgerRow(anchor, committed.certificate)
-    if is_conflict(state.anchor, anchor):
-        record_fork(ready, Fork(LedgerRow(state.anchor, state.committed.certificate), anchor_row))
+    if fork := _find_fork(state, committed):
+        record_fork(ready, fork)
         return
-    if anchor.position <= state.anchor.position:
+    if anchor.rank <= state.anchor.rank:
         return
+    if anchor.generation != state.anchor.generation:
+        ready.update_state(witness=WitnessState(committed, committed), unwitnessed=())
+    elif anchor.configuration != state.anchor.configuration:
+        _abandon_records(ready, anchor)
+    if anchor.rank[:2] != state.anchor.rank[:2]:
+        ready.update_state(rounds={}, replacement=None)
     ancestors = _find_ancestors(state, anchor)
     # An audit needs the certificate of a record that closes a term. The ledger sync brings it.
-    # A record that a recovery adopts may have no certificate on any site.
-    is_recovery = anchor.kind is Kind.RECOVER
-    ready.rows += [LedgerRow(r, None) for r in ancestors if is_recovery or not r.closes_term]
-    ready.rows.append(anchor_row)
+    # A record that a recovery or a replacement adopts may have no certificate on any site.
+    is_adopted = anchor.kind is Kind.RECOVER or anchor.is_replacement
+    ready.rows += [LedgerRow(r, None) for r in ancestors if is_adopted or not r.closes_term]
+    ready.rows.append(get_row(committed))
     ready.committed_records += [*ancestors, anchor]
     _check_own_vote(ready, committed)
     acceptor = learn_commit(state.acceptor, committed)
@@ -64,7 +78,7 @@ def commit_chain(ready: Ready, committed: Chain) -> None:
     for record_hash, entry in state.uncommitted.items():
         if entry.record.parent_hash == anchor.hash or entry.record.parent_hash in descendants:
             descendants[record_hash] = entry
-    pending_saves = dict(state.pending_saves)
+    pending_saves = dict(ready.state.pending_saves)
     for record in (*ancestors, anchor):
         if save := pending_saves.get(record.hash):
             pending_saves[record.hash] = PendingSave(save.entry, is_committed=True)
@@ -78,6 +92,49 @@ def commit_chain(ready: Ready, committed: Chain) -> None:
         pending_saves=pending_saves,
         candidacy=state.candidacy if get_term_id(anchor) == get_term_id(state.anchor) else None,
     )
+
+
+def learn_witnessed(ready: Ready, environment: Environment, chain: Chain) -> None:
+    """Adopt the anchor of `chain`, which a peer knows to be witnessed."""
+    if not learn_unrequested_chain(ready, environment, chain):
+        return
+    state, record = ready.state, chain.anchor
+    conflicts = [
+        own for own in (state.witness.witnessed, state.committed) if is_conflict(own.anchor, record)
+    ]
+    if record == state.anchor:
+        set_witnessed(ready, state.committed)
+    elif conflicts or record.rank > state.witnessed.rank:
+        if record.kind is not Kind.RECOVER:
+            check_certificate(environment, record, chain.certificate)
+        if conflicts:
+            record_fork(ready, Fork(get_row(conflicts[0]), get_row(chain)))
+        else:
+            set_witnessed(ready, chain.get_prefix(1))
+
+
+def set_witnessed(ready: Ready, committed: Chain) -> None:
+    """Record that a witness quorum has stored `committed`, if the anchor is shown to extend it."""
+    state, record = ready.state, committed.anchor
+    if record.rank > state.witnessed.rank and is_ancestor(record, state.anchor):
+        acknowledged = select_newest([state.witness.acknowledged, committed])
+        ready.update_state(
+            witness=replace(state.witness, witnessed=committed, acknowledged=acknowledged),
+            unwitnessed=tuple(item for item in state.unwitnessed if item.anchor.rank > record.rank),
+        )
+
+
+def is_descent_hidden(state: ReplicaState, record: Record) -> bool:
+    """Return whether `record` is newer than the anchor, and may not extend what is witnessed."""
+    return (
+        record.rank > state.anchor.rank
+        and is_ancestry_hidden(state.witnessed, record)
+        and find_common_slot(state.anchor, record) < state.witnessed.slot
+    )
+
+
+def get_row(chain: Chain) -> LedgerRow:
+    return LedgerRow(chain.anchor, chain.certificate)
 
 
 def install_manifest(ready: Ready, generation: int, recovery: Entry | None) -> None:
@@ -120,12 +177,12 @@ def _learn_anchor(ready: Ready, environment: Environment, chain: Chain) -> bool:
     if not is_chain_usable(environment, chain):
         return False
     state, anchor = ready.state, chain.anchor
-    has_conflict = is_conflict(anchor, state.anchor)
-    if anchor.position <= state.anchor.position and not has_conflict:
+    has_conflict = _find_fork(state, chain) is not None
+    if anchor.rank <= state.anchor.rank and not has_conflict:
         return True
     # Only a manifest starts a generation, and only `startup` commits a record of hidden ancestry.
     needs_manifest = anchor.kind is Kind.RECOVER or anchor.generation > state.anchor.generation
-    if needs_manifest or is_ancestry_hidden(state.anchor, anchor):
+    if needs_manifest or is_descent_hidden(state, anchor):
         return False
     # After a fork alarm, only the same election proves the same history.
     if state.fork and anchor.election_id != state.anchor.election_id:
@@ -135,6 +192,30 @@ def _learn_anchor(ready: Ready, environment: Environment, chain: Chain) -> bool:
     return not has_conflict
 
 
+def _find_fork(state: ReplicaState, chain: Chain) -> Fork | None:
+    """A configuration certifies one line, which extends all that any earlier one had witnessed."""
+    record = chain.anchor
+    if record.configuration >= state.witnessed.configuration:
+        if is_conflict(state.witnessed, record):
+            return Fork(get_row(state.witness.witnessed), get_row(chain))
+        if record.configuration == state.anchor.configuration and is_conflict(state.anchor, record):
+            return Fork(get_row(state.committed), get_row(chain))
+    return None
+
+
+def _abandon_records(ready: Ready, successor: Record) -> None:
+    """Drop the certified records that `successor`, of a later configuration, may not extend."""
+    state = ready.state
+    last_slot = max(state.witnessed.slot, find_common_slot(state.anchor, successor))
+    if last_slot < state.anchor.slot:
+        ready.first_abandoned_slot = min(last_slot + 1, ready.first_abandoned_slot or last_slot + 1)
+        ready.rows = [row for row in ready.rows if row.record.slot <= last_slot]
+        saves = state.pending_saves.items()
+        ready.update_state(
+            pending_saves={key: save for key, save in saves if save.entry.record.slot <= last_slot}
+        )
+
+
 def _check_own_vote(ready: Ready, committed: Chain) -> None:
     """Give up the voter ids that precede a vote which `committed` shows and the disk lacks."""
     state = ready.state
@@ -142,12 +223,11 @@ def _check_own_vote(ready: Ready, committed: Chain) -> None:
     ids = list_intact_ids(site, state.identity, position, [committed])
     if len(ids) == len(state.identity.voter_ids):
         return
-    boot_id = state.holder.boot_id
     if not ids:
-        ids = [boot_id]
+        ids = [state.holder.boot_id]
         ready.immediate_outputs.append(AdvertiseVoter(0))
         ready.durable_outputs.append(AdvertiseVoter(ids[0]))
-    identity = Identity(ids[-1], tuple(ids[:-1]), has_lost_state=True, boot_ids=(boot_id,))
+    identity = Identity(ids[-1], tuple(ids[:-1]), has_lost_state=True)
     ready.update_state(identity=identity)
 
 
@@ -158,13 +238,13 @@ def _find_ancestors(state: ReplicaState, anchor: Record) -> list[Record]:
     candidates = sorted(state.uncommitted.values(), key=lambda entry: -entry.record.slot)
     # Competing records that close a term each have children in the next initial ballot. All
     # candidates descend from the old anchor, so they share a line only if that opened the term.
-    is_term_known = get_term_id(state.anchor) == (anchor.generation, anchor.term)
+    is_term_known = get_term_id(state.anchor) == (*anchor.rank[:2], anchor.term)
     is_single_line = is_term_known or anchor.ballot != INITIAL_BALLOT
-    line = (anchor.generation, anchor.term, anchor.ballot) if is_single_line else None
+    line = (*anchor.rank[:2], anchor.term, anchor.ballot) if is_single_line else None
     for entry in candidates:
         record = entry.record
         # The records of one ballot form a single line, so gaps within it do not matter.
-        is_on_line = (record.generation, record.term, record.ballot) == line
+        is_on_line = (*record.rank[:2], record.term, record.ballot) == line
         if record.hash in ancestor_hashes or (is_on_line and record.slot < anchor.slot):
             ancestor_hashes.add(record.parent_hash)
             records.append(record)

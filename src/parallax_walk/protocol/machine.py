@@ -9,10 +9,12 @@ from parallax_walk.protocol import (
     learning,
     messages,
     reads,
+    replacement,
     saves,
     startup,
     surveys,
     voting,
+    witnessing,
 )
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.outputs import Ready
@@ -43,6 +45,10 @@ def apply_input(state: ReplicaState, event: inputs.Input, environment: Environme
             saves.acknowledge_saves(ready, environment)
         case inputs.LearnChain(chain):
             learning.learn_chain(ready, environment, chain)
+        case inputs.LearnWitnessed(chain):
+            learning.learn_witnessed(ready, environment, chain)
+        case inputs.StartWitnessRound(call_id, committed):
+            witnessing.start_round(ready, call_id, committed)
         case inputs.InstallManifest(generation, recovery):
             learning.install_manifest(ready, generation, recovery)
         case inputs.ReportFork(fork):
@@ -52,13 +58,15 @@ def apply_input(state: ReplicaState, event: inputs.Input, environment: Environme
         case inputs.FinishReads():
             ready.update_state(read_round_id=0, read_replies={})
         case inputs.OpenBallot(seen_ballots):
-            election.open_ballot(ready, seen_ballots, None)
-        case inputs.OpenResumption(survey_id):
-            election.open_resumption(ready, environment, survey_id)
+            election.open_ballot(ready, environment, seen_ballots)
         case inputs.RequestPromises():
             election.request_promises(ready)
         case inputs.ProposeElected(child, unobtainable_hashes):
             election.propose_elected(ready, environment, child, unobtainable_hashes)
+        case inputs.RequestReplacement(call_id, phase):
+            replacement.request_replacement(ready, environment, call_id, phase)
+        case inputs.ProposeReplacement(child, signature):
+            replacement.propose_replacement(ready, environment, child, signature)
         case inputs.OpenSurvey(survey_id, min_generation):
             surveys.open_survey(ready, survey_id, min_generation)
         case inputs.RequestReports(survey_id):
@@ -71,21 +79,38 @@ def apply_input(state: ReplicaState, event: inputs.Input, environment: Environme
             startup.check_ancestry(ready, anchors)
         case inputs.CatchUp():
             ready.update_state(is_caught_up=True)
-        case inputs.FinishRejoin(arrival_id):
-            startup.finish_rejoin(ready, arrival_id)
+        case inputs.FinishRejoin():
+            startup.finish_rejoin(ready, environment)
         case _:
             assert_never(event)
     return ready
 
 
 def _receive_message(
-    ready: Ready, environment: Environment, origin: int, message: messages.ProtocolMessage
+    ready: Ready,
+    environment: Environment,
+    origin: int,
+    message: messages.ProtocolMessage | messages.MemberRequest | messages.MemberReply,
 ) -> None:
     match message:
         case messages.Votes():
             saves.receive_votes(ready, environment, origin, message)
         case messages.Commit():
             learning.learn_unrequested_chain(ready, environment, message.committed)
+        case messages.WitnessRequest():
+            witnessing.receive_request(ready, environment, origin, message)
+        case messages.WitnessReply():
+            witnessing.receive_reply(ready, environment, message)
+        case messages.Witnessed():
+            witnessing.receive_result(ready, message)
+        case messages.ConfirmationRequest():
+            witnessing.receive_confirmation_request(ready, origin, message)
+        case messages.Confirmation():
+            witnessing.receive_confirmation(ready, environment, message)
+        case messages.ReplacementRequest():
+            replacement.receive_request(ready, environment, origin, message)
+        case messages.ReplacementReply():
+            replacement.receive_reply(ready, environment, message)
         case messages.ReadIndexRequest():
             reads.receive_request(ready, environment, origin, message)
         case messages.ReadIndexReply():

@@ -1,14 +1,15 @@
 """The messages of consensus. Tags and field order are part of the wire protocol."""
 
+from enum import IntEnum
+
 import msgspec
 
 from parallax_walk.protocol.acceptor import AcceptorState
-from parallax_walk.protocol.chain import Chain, TermId
-from parallax_walk.protocol.environment import Process
+from parallax_walk.protocol.chain import Chain, Proposal, TermId
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.inventory import Inventory
-from parallax_walk.protocol.records import Ballot, Committee, LedgerRow
-from parallax_walk.protocol.resumption import SiteReport
+from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Committee, LedgerRow
+from parallax_walk.protocol.reports import SiteReport
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True):
@@ -52,6 +53,7 @@ class ReadIndexReply(Message, frozen=True, tag=17):
     round_id: int
     voter_id: int
     accepted: Chain
+    has_lease: bool
 
 
 class SurveyRequest(Message, frozen=True, tag=20):
@@ -63,7 +65,6 @@ class SurveyReply(Message, frozen=True, tag=21):
     manifest_serial: int
     manifest_generation: int
     report: SiteReport
-    reporter: Process
     # Empty unless the site awaits a recovery.
     inventory: Inventory = Inventory()
 
@@ -82,6 +83,76 @@ class AncestryReply(Message, frozen=True, tag=45):
     election_id: int | None = None
 
 
+class WitnessRequest(Message, frozen=True, tag=60):
+    call_id: int
+    committed: Chain
+
+
+class WitnessReply(Message, frozen=True, tag=61):
+    """The members that have stored the certificate. Those that lost state are left out."""
+
+    call_id: int
+    sites: frozenset[int] = frozenset()
+
+
+class Witnessed(Message, frozen=True, tag=62):
+    record_hash: bytes
+
+
+class ConfirmationRequest(Message, frozen=True, tag=63):
+    """Asks for a round that begins after `requested_at`, a time on the sender's clock."""
+
+    boot_id: int
+    requested_at: float
+    is_urgent: bool
+
+
+class Confirmation(Message, frozen=True, tag=64):
+    """A round that began after `request` has shown that this configuration was not replaced."""
+
+    request: ConfirmationRequest
+    generation: int
+    configuration: Ballot
+
+
+class ReplacementPhase(IntEnum):
+    PRE_VOTE = 0
+    PROMISE = 1
+    # Only the members that still have the promise answer.
+    CONFIRM = 2
+
+
+class ReplacementRequest(Message, frozen=True, tag=65):
+    call_id: int
+    phase: ReplacementPhase
+    ballot: Ballot
+    committed: Chain
+    # The weights whose holders the candidate needs to know.
+    weights_hashes: tuple[bytes, ...]
+
+
+class ReplacementReply(Message, frozen=True, tag=66):
+    """The merged answers of `sites`, and of `lost_sites`, which have lost state."""
+
+    call_id: int
+    # The highest promise, also of a member that refused.
+    promised: Ballot = INITIAL_BALLOT
+    sites: frozenset[int] = frozenset()
+    lost_sites: frozenset[int] = frozenset()
+    # The acceptors after the request's certificate that show no restore since it named them.
+    intact_acceptors: frozenset[int] = frozenset()
+    # The newest of each, by rank.
+    committed: Chain | None = None
+    acknowledged: Chain | None = None
+    # What the acceptors have accepted beyond `committed`.
+    accepted: tuple[Proposal, ...] = ()
+    # Some sites that have the weights, by their hash.
+    holders: dict[bytes, tuple[int, ...]] = {}
+
+
+# These travel on a tree of all members, in which the replies merge.
+MemberRequest = WitnessRequest | ReplacementRequest
+MemberReply = WitnessReply | ReplacementReply
 ProtocolMessage = (
     Votes
     | Commit
@@ -94,4 +165,7 @@ ProtocolMessage = (
     | SurveyReply
     | ForkProof
     | AncestryReply
+    | Witnessed
+    | ConfirmationRequest
+    | Confirmation
 )

@@ -7,9 +7,8 @@ import msgspec
 from msgspec.structs import replace
 
 from parallax_walk.protocol.chain import Chain, Proposal
-from parallax_walk.protocol.messages import ProtocolMessage
+from parallax_walk.protocol.messages import MemberReply, MemberRequest, ProtocolMessage
 from parallax_walk.protocol.records import Ballot, Entry, LedgerRow, Record
-from parallax_walk.protocol.resumption import ResumptionDecision
 from parallax_walk.protocol.state import ReplicaState
 
 
@@ -61,10 +60,17 @@ class RecordHeartbeat(Output, frozen=True):
     proposal: Proposal | None
 
 
-class ReportSurvey(Output, frozen=True):
-    """Every reachable site has reported, with this result."""
+class CallMembers(Output, frozen=True):
+    """Send `request` to every reachable member, this site included."""
 
-    decision: ResumptionDecision
+    request: MemberRequest
+
+
+class AnswerCall(Output, frozen=True):
+    """Every request gets one reply. That of a member which refuses names no site."""
+
+    caller: int
+    reply: MemberReply
 
 
 class Ready(msgspec.Struct):
@@ -73,6 +79,8 @@ class Ready(msgspec.Struct):
     state: ReplicaState
     # To be stored with `state`.
     rows: list[LedgerRow] = []
+    # The stored rows from this slot on are abandoned, and must be deleted before that write.
+    first_abandoned_slot: int | None = None
     # These promise nothing about this site's disk, and leave at once.
     immediate_outputs: list[Output] = []
     # These may leave only once `state` and `rows` are on disk.

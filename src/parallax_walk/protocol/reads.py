@@ -2,7 +2,8 @@
 
 A record that raised the published step or closed the term before a read arrived was accepted by
 a quorum. So if a quorum, asked after the read arrived, has accepted no such record beyond the
-reader's newest certificate, that certificate names the current published step.
+reader's newest certificate, that certificate names the current published step. The
+reader or one acceptor needs a lease, which shows that no other committee can have published.
 """
 
 from collections.abc import Mapping
@@ -14,7 +15,7 @@ from parallax_walk.protocol.learning import learn_chain
 from parallax_walk.protocol.messages import ReadIndexReply, ReadIndexRequest
 from parallax_walk.protocol.outputs import Ready
 from parallax_walk.protocol.records import Voter
-from parallax_walk.protocol.state import ReplicaState, is_active
+from parallax_walk.protocol.state import ReplicaState, get_remaining_lease_s, is_active
 
 
 def start_round(ready: Ready, round_id: int) -> None:
@@ -27,8 +28,11 @@ def receive_request(
     ready: Ready, environment: Environment, origin: int, request: ReadIndexRequest
 ) -> None:
     state = ready.state
-    if is_active(state, environment) and environment.has_lease:
-        reply = ReadIndexReply(request.round_id, state.identity.voter_id, state.acceptor.chain)
+    if is_active(state, environment):
+        has_lease = get_remaining_lease_s(state, environment) > 0
+        reply = ReadIndexReply(
+            request.round_id, state.identity.voter_id, state.acceptor.chain, has_lease
+        )
         ready.send_now([origin], reply)
 
 
@@ -40,13 +44,28 @@ def receive_reply(
     is_needed = known_round_id < reply.round_id <= state.read_round_id
     if is_needed and learn_chain(ready, environment, reply.accepted):
         ready.update_state(read_replies={**state.read_replies, voter: reply})
+        if state.needs_rejoin:
+            _record_rejoin_rank(ready, voter, reply.accepted)
 
 
-def is_read_confirmed(state: ReplicaState, arrival_id: int) -> bool:
+def _record_rejoin_rank(ready: Ready, voter: Voter, accepted: Chain) -> None:
+    state, rank = ready.state, accepted.tail.rank
+    voters = (*state.witnessed.child_acceptors, *state.anchor.child_acceptors)
+    ranks = {key: item for key, item in state.rejoin_ranks.items() if key in voters}
+    ready.update_state(rejoin_ranks={**ranks, voter: min(rank, ranks.get(voter, rank))})
+
+
+def is_read_confirmed(state: ReplicaState, environment: Environment, arrival_id: int) -> bool:
     """Only the replies to rounds that began after the read's `arrival_id` count."""
-    replies = state.read_replies.items()
-    fresh = {voter: reply.accepted for voter, reply in replies if reply.round_id > arrival_id}
-    return not state.is_fenced and is_published_step_confirmed(state.committed, fresh)
+    fresh = {key: item for key, item in state.read_replies.items() if item.round_id > arrival_id}
+    has_lease = get_remaining_lease_s(state, environment) > 0 or any(
+        reply.has_lease and reply.accepted.anchor.rank[:2] == state.anchor.rank[:2]
+        for reply in fresh.values()
+    )
+    accepted = {voter: reply.accepted for voter, reply in fresh.items()}
+    return (
+        has_lease and not state.is_fenced and is_published_step_confirmed(state.committed, accepted)
+    )
 
 
 def is_published_step_confirmed(committed: Chain, replies: Mapping[Voter, Chain]) -> bool:

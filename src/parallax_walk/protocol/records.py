@@ -34,7 +34,7 @@ class Kind(StrEnum):
 
 
 class Ballot(NamedTuple):
-    """A Paxos ballot within one term. `boot_id` keeps it unique across restored disks."""
+    """A Paxos ballot. `boot_id` keeps it unique across restored disks."""
 
     number: Annotated[int, msgspec.Meta(ge=0, le=2**53)]
     site: int
@@ -58,9 +58,18 @@ class Voter(NamedTuple):
     voter_id: int
 
 
+class MemberList(NamedTuple):
+    """The members of one manifest: the indexes below `site_count`, without `removed_sites`."""
+
+    site_count: Annotated[int, msgspec.Meta(ge=0, le=2**16)]
+    removed_sites: tuple[int, ...] = ()
+
+
 Committee = tuple[Voter, ...]
-# The sort key of committed records: the recovery generation, then the slot.
+# The sort key of witnessed records: the recovery generation, then the slot.
 Position = tuple[int, int]
+# The sort key of certified records: the generation, the configuration, then the slot.
+Rank = tuple[int, Ballot, int]
 # The step offset in seconds and the generation, which two copies of the authority can both start.
 RecoveryId = tuple[int, int]
 
@@ -151,8 +160,18 @@ class Header(Extensible, frozen=True):
     election_id: int = 0
     # The same for the elections before that one, newest first.
     earlier_elections: tuple[tuple[int, int], ...] = ()
-    # The removed sites in manifest `manifest_serial`. None in genesis, and before release 0.5.0.
+    # Ignored. Release 0.5.0 counted the removed sites in this position.
     removed_site_count: int | None = None
+    # The ballot in which the members last replaced a committee.
+    configuration: Ballot = INITIAL_BALLOT
+    # The lists in which `quorums` counts, oldest first. Empty in genesis, and before release 0.6.0.
+    memberships: tuple[MemberList, ...] = ()
+    # The published step that a replaced committee may still have confirmed under its read lease.
+    leased_step: int | None = None
+    # The newest of the lists that the last replacement took over from its parent.
+    inherited_list: MemberList | None = None
+    # Whether the record is founding although it is not genesis. A child does not inherit this.
+    is_refounding: bool = False
 
     def get_identity(self) -> Hashable:
         return Header
@@ -245,6 +264,20 @@ class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):  # typ
     @property
     def position(self) -> Position:
         return self.generation, self.slot
+
+    @property
+    def rank(self) -> Rank:
+        return self.generation, self.configuration, self.slot
+
+    @property
+    def is_replacement(self) -> bool:
+        """Whether the members replaced a committee with this record. Only its author signs it."""
+        return self.ballot == self.configuration != INITIAL_BALLOT
+
+    @property
+    def is_founding(self) -> bool:
+        """Whether too few members may have state for a round, so the committee admits them."""
+        return self.is_refounding or self.kind is Kind.GENESIS
 
     @property
     def required_vote_count(self) -> int:

@@ -5,23 +5,29 @@ from collections.abc import Mapping, Sequence, Set
 from msgspec.structs import replace
 
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.protocol.candidate import select_chain
+from parallax_walk.protocol.candidate import get_blocking_count, select_chain
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.inventory import WeightLabel, create_label, merge_labels
+from parallax_walk.protocol.quorums import (
+    has_replacement_quorum,
+    has_witness_quorum,
+    is_committee_always_fenced,
+    list_memberships,
+)
 from parallax_walk.protocol.records import (
     Committee,
     Entry,
     Kind,
+    MemberList,
     Record,
     RecoveryDetails,
     get_quorum_size,
 )
 from parallax_walk.protocol.rejoin import Continuity
-from parallax_walk.protocol.resumption import (
+from parallax_walk.protocol.reports import (
     SiteReport,
     classify_acceptors,
-    get_witness_count,
     list_obtainable_proposals,
 )
 from parallax_walk.protocol.state import ReplicaState
@@ -70,8 +76,9 @@ def create_recovery_entry(
     dropped_order_serial: int = 0,
     choices: RecoveryDetails = NO_CHOICES,
     previous_lossy_generation: int = 0,
-    removed_site_count: int = 0,
+    memberships: tuple[MemberList, ...] = (),
     dropped_target_hash: bytes | None = None,
+    is_founding: bool = False,
 ) -> Entry:
     """Return the first record of `generation`. `sources` has a site for each available hash.
 
@@ -133,7 +140,8 @@ def create_recovery_entry(
         next_holder=None,
         weights_hash=weights.weights_hash,
         manifest_serial=manifest_serial,
-        removed_site_count=removed_site_count,
+        memberships=memberships,
+        is_refounding=is_founding,
         staged=version if step > published.step and not is_postponed else published,
         published=published,
         review=review,
@@ -217,7 +225,11 @@ def _drop_lost_versions(review: Review, published: Version, sources: Mapping[byt
 
 
 def explain_loss(
-    state: ReplicaState, newest: Chain, weights: WeightLabel, reports: Mapping[int, SiteReport]
+    state: ReplicaState,
+    newest: Chain,
+    weights: WeightLabel,
+    reports: Mapping[int, SiteReport],
+    manifest_list: MemberList,
 ) -> str | None:
     """Return why resuming from `weights` can lose a saved update, or None if it provably cannot.
 
@@ -229,22 +241,54 @@ def explain_loss(
         if weights.update_count >= newest.tail.update_count:
             return f"The records after slot {newest.tail.slot} are on no reachable site."
         return f"The weights of step {newest.tail.step} are on no reachable site."
+    memberships = list_memberships(newest.anchor, manifest_list)
+    if not has_replacement_quorum(memberships, list_intact_sites(reports)):
+        if doubt := _explain_missing_acceptors(state, newest, reports):
+            return doubt
+        if _may_be_replaced(newest.anchor, reports, manifest_list):
+            return "Too few members have their state to rule out that the committee was replaced."
+    if (details := newest.tail.recovery) is not None and details.loss is not None:
+        return f"Generation {newest.tail.generation} began with a possible loss: {details.loss}"
+    return None
+
+
+def list_intact_sites(reports: Mapping[int, SiteReport]) -> set[int]:
+    return {site for site, report in reports.items() if not report.identity.has_lost_state}
+
+
+def _may_be_replaced(
+    anchor: Record, reports: Mapping[int, SiteReport], manifest_list: MemberList
+) -> bool:
+    """Return whether the absent sites can know a later configuration than that of `anchor`."""
+    memberships = list_memberships(anchor, manifest_list)
+    return any(
+        item.promised_configuration > anchor.configuration
+        for item in reports.values()
+        if item.acceptor.chain.anchor.generation == anchor.generation
+    ) or not (
+        anchor.is_founding
+        or is_committee_always_fenced(memberships)
+        or has_witness_quorum(memberships, list_intact_sites(reports))
+    )
+
+
+def _explain_missing_acceptors(
+    state: ReplicaState, newest: Chain, reports: Mapping[int, SiteReport]
+) -> str | None:
     for committee in (newest.anchor.child_acceptors, newest.tail.child_acceptors):
         groups = classify_acceptors(state.committed, committee, reports)
         continuous, rebooted = groups[Continuity.CONTINUOUS], groups[Continuity.REBOOTED]
-        witness_count = get_witness_count(committee)
-        if len(continuous | rebooted) < witness_count:
+        blocking_count = get_blocking_count(committee)
+        if len(continuous | rebooted) < blocking_count:
             return (
                 f"{len(committee) - len(continuous | rebooted)} of {len(committee)} acceptors are "
                 "gone, wiped or restored, enough to have saved later updates among themselves."
             )
-        if len(continuous) < witness_count:
+        if len(continuous) < blocking_count:
             return (
                 f"{len(rebooted)} of {len(committee)} acceptors have rebooted. Later updates can "
                 "be lost if any of them was restored from a disk image."
             )
-    if (details := newest.tail.recovery) is not None and details.loss is not None:
-        return f"Generation {newest.tail.generation} began with a possible loss: {details.loss}"
     return None
 
 
@@ -252,22 +296,25 @@ def may_have_unfenced_quorum(
     state: ReplicaState,
     newest: Chain,
     reports: Mapping[int, SiteReport],
-    site_count: int,
+    manifest_list: MemberList,
     has_conflicting_recoveries: bool = False,
 ) -> bool:
     """Return whether the sites that are not in `reports` can still run the old generation.
 
-    If so, the next generation must not start before their majority leases have expired.
+    If so, the next generation must not start before their read leases have expired.
     """
     committees = (newest.anchor.child_acceptors, newest.tail.child_acceptors)
-    if site_count - len(reports) < min(get_quorum_size(len(item)) for item in committees):
+    if manifest_list.site_count - len(reports) < min(
+        get_quorum_size(len(item)) for item in committees
+    ):
         return False
     return (
         has_conflicting_recoveries
         or state.fork is not None
+        or _may_be_replaced(newest.anchor, reports, manifest_list)
         or any(
             len(classify_acceptors(state.committed, committee, reports)[Continuity.CONTINUOUS])
-            < get_witness_count(committee)
+            < get_blocking_count(committee)
             for committee in committees
         )
     )

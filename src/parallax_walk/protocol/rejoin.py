@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.committees import UNKNOWN_VOTER_ID
-from parallax_walk.protocol.records import Holder, Position, Voter
+from parallax_walk.protocol.records import Position, Voter
 
 # The number of former ids that are kept although no known committee names them.
 MAX_FORMER_ID_COUNT = 32
@@ -34,15 +34,13 @@ class Continuity(StrEnum):
 class Identity(msgspec.Struct, frozen=True, array_like=True):
     """`former_ids` are the voter ids that this disk had before reboots, oldest first.
 
-    `has_lost_state` holds from an empty or restored disk until a quorum of continuous acceptors
-    has confirmed the site's certificate. Until then, `boot_ids` are the processes that started on
-    this disk and kept its voter id, oldest first.
+    `has_lost_state` holds from an empty or restored disk until `startup.finish_rejoin` ends it.
+    Until then the site counts in no quorum of members.
     """
 
     voter_id: int
     former_ids: tuple[int, ...] = ()
     has_lost_state: bool = False
-    boot_ids: tuple[int, ...] = ()
 
     @property
     def voter_ids(self) -> tuple[int, ...]:
@@ -57,9 +55,7 @@ def renew_identity(
     `named_ids` are the voter ids in the committees that the disk knows.
     """
     if continuity is Continuity.CONTINUOUS:
-        if not stored.has_lost_state:
-            return stored
-        return replace(stored, boot_ids=(*stored.boot_ids, new_id)[-MAX_FORMER_ID_COUNT:])
+        return stored
     if continuity is Continuity.RESTORED:
         return Identity(new_id, (), has_lost_state=True)
     ids = stored.voter_ids
@@ -79,7 +75,8 @@ def list_intact_ids(
     ended_ids = set()
     for chain in certified:
         record = chain.anchor
-        for vote in chain.certificate.votes:
+        # The author of a replacement may send it before storing it.
+        for vote in () if record.is_replacement else chain.certificate.votes:
             if vote.site == site and record.position > accepted_position:
                 named = (*record.acceptors, *record.child_acceptors)
                 ended_ids |= {
@@ -87,12 +84,6 @@ def list_intact_ids(
                     *(item.voter_id for item in named if item.site == site),
                 }
     return [*takewhile(lambda item: item not in ended_ids, reversed(identity.voter_ids))][::-1]
-
-
-def has_forgotten_process(identity: Identity, holder: Holder) -> bool:
-    """Return whether the site of `holder` may have lost its state since that process started."""
-    known_ids = (*identity.voter_ids, *identity.boot_ids)
-    return identity.has_lost_state and holder.boot_id not in known_ids
 
 
 def get_continuity(

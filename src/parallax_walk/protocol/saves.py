@@ -9,7 +9,7 @@ from parallax_walk.protocol.records import Certificate, Signature, encode_vote
 from parallax_walk.protocol.verification import is_valid_vote
 
 # An update that is still unacknowledged this many slots later is left to its descendants.
-MAX_PENDING_SLOT_COUNT = 256
+MAX_PENDING_SLOT_COUNT = 1024
 
 
 def receive_votes(ready: Ready, environment: Environment, origin: int, votes: Votes) -> None:
@@ -34,14 +34,15 @@ def receive_votes(ready: Ready, environment: Environment, origin: int, votes: Vo
 
 
 def acknowledge_saves(ready: Ready, environment: Environment) -> None:
-    """An update is saved once it is committed, and its weights and certificate are on this disk."""
-    state, anchor = ready.state, ready.state.anchor
+    """An update is saved once it is witnessed, and its weights and certificate are on this disk."""
+    state, witnessed = ready.state, ready.state.witnessed
     remaining = {}
     for record_hash, save in state.pending_saves.items():
         record = save.entry.record
-        if record.epoch < anchor.epoch or record.slot + MAX_PENDING_SLOT_COUNT < anchor.slot:
+        if record.epoch < witnessed.epoch or record.slot + MAX_PENDING_SLOT_COUNT < witnessed.slot:
             continue
-        if not (save.is_committed and environment.has_stored_weights(record.weights_hash)):
+        is_witnessed = save.is_committed and record.slot <= witnessed.slot
+        if not (is_witnessed and environment.has_stored_weights(record.weights_hash)):
             remaining[record_hash] = save
         elif state.fork is None:
             ready.durable_outputs.append(AcknowledgeSave(save.entry))

@@ -3,26 +3,30 @@
 A certificate cannot show its ancestry beyond the elections that its record lists. A site that
 adopted one from another history would lose its own. So a site that is further behind, after a start
 or an outage, adopts only the certificate of a site whose ledger or list of elections shows that it
-extends the anchor.
+extends the newest witnessed record.
 """
 
 from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.environment import Environment
-from parallax_walk.protocol.forks import Fork, is_ancestry_hidden, is_conflict, is_same_history
+from parallax_walk.protocol.forks import Fork, is_conflict, is_same_history
 from parallax_walk.protocol.learning import (
     check_certificate,
     commit_chain,
+    get_row,
     is_chain_usable,
+    is_descent_hidden,
     record_fork,
 )
 from parallax_walk.protocol.messages import AncestryReply
 from parallax_walk.protocol.outputs import AdvertiseVoter, Ready, RequestAncestry
-from parallax_walk.protocol.reads import is_read_confirmed
-from parallax_walk.protocol.records import LedgerRow, Record
+from parallax_walk.protocol.quorums import is_committee_always_fenced, list_memberships
+from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.rejoin import Identity
+from parallax_walk.protocol.state import ReplicaState
 
 
 def start_process(ready: Ready, stored_identity: Identity) -> None:
@@ -37,12 +41,11 @@ def start_process(ready: Ready, stored_identity: Identity) -> None:
 
 def check_ancestry(ready: Ready, anchors: Mapping[int, Record]) -> None:
     """Ask the sites whose anchors hide their ancestry, and take no part meanwhile."""
-    anchor = ready.state.anchor
-    ahead = [site for site, record in anchors.items() if is_ancestry_hidden(anchor, record)]
+    ahead = [site for site, record in anchors.items() if is_descent_hidden(ready.state, record)]
     if ahead and ready.state.fork is None:
         if ready.state.is_caught_up:
             ready.update_state(is_caught_up=False)
-        ready.immediate_outputs.append(RequestAncestry(ahead, anchor.slot))
+        ready.immediate_outputs.append(RequestAncestry(ahead, ready.state.witnessed.slot))
 
 
 def is_anchor_extended(anchor: Record, reply: AncestryReply) -> bool:
@@ -54,35 +57,54 @@ def is_anchor_extended(anchor: Record, reply: AncestryReply) -> bool:
 
 
 def receive_ancestry(ready: Ready, environment: Environment, reply: AncestryReply) -> None:
-    """Adopt the sender's certificate if it extends the anchor. Missing rows prove nothing."""
-    state, anchor, committed = ready.state, ready.state.anchor, reply.committed
+    """Adopt the sender's certificate if it extends what is witnessed. No rows prove nothing."""
+    state, witnessed, committed = ready.state, ready.state.witnessed, reply.committed
     if state.fork is not None or not is_chain_usable(environment, committed):
         return
-    if not is_ancestry_hidden(anchor, committed.anchor):
+    if not is_descent_hidden(state, committed.anchor):
         return
-    rows = [row for row in reply.rows if row.record.slot >= anchor.slot]
-    anchor_row = LedgerRow(anchor, state.committed.certificate)
-    if conflicts := [row for row in rows if is_conflict(anchor, row.record)]:
+    rows = [row for row in reply.rows if row.record.slot >= witnessed.slot]
+    own_row = get_row(state.witness.witnessed)
+    if conflicts := [row for row in rows if is_conflict(witnessed, row.record)]:
         # Only a row with votes proves the fork to other sites.
         row = min(conflicts, key=lambda row: row.signed_certificate is None)
         if row.signed_certificate is not None:
             check_certificate(environment, row.record, row.signed_certificate)
-        record_fork(ready, Fork(anchor_row, row))
-    elif is_anchor_extended(anchor, reply):
+        record_fork(ready, Fork(own_row, row))
+    elif is_anchor_extended(witnessed, reply):
         check_certificate(environment, committed.anchor, committed.certificate)
         commit_chain(ready, committed.get_prefix(1))
-    elif reply.slot == anchor.slot and reply.election_id is not None:
+    elif reply.slot == witnessed.slot and reply.election_id is not None:
         check_certificate(environment, committed.anchor, committed.certificate)
-        other_row = LedgerRow(committed.anchor, committed.certificate)
-        record_fork(ready, Fork(anchor_row, other_row, reply.election_id))
-    elif reply.slot == anchor.slot and state.unconfirmed_hash != anchor.hash:
-        ready.update_state(unconfirmed_hash=anchor.hash)
+        record_fork(ready, Fork(own_row, get_row(committed), reply.election_id))
+    elif reply.slot == witnessed.slot and state.unconfirmed_hash != state.anchor.hash:
+        ready.update_state(unconfirmed_hash=state.anchor.hash)
 
 
-def finish_rejoin(ready: Ready, arrival_id: int) -> None:
-    """Record that a quorum of continuous acceptors confirmed the anchor after this start."""
-    identity = ready.state.identity
-    if is_read_confirmed(ready.state, arrival_id):
-        if identity.has_lost_state:
-            identity = replace(identity, has_lost_state=False, boot_ids=())
-        ready.update_state(identity=identity, has_rejoined=True)
+def finish_rejoin(ready: Ready, environment: Environment) -> None:
+    """Record that this process knows all that preceded its start, and that its disk counts again.
+
+    A disk that lost state may have forgotten an acknowledgment, so it needs a certificate that was
+    the newest after the start. It may have forgotten a promise, so it needs proof that the
+    committee was not replaced. A round gives that. So does the committee itself, if a replacement
+    would have fenced it.
+    """
+    state, acknowledged = ready.state, ready.state.witness.acknowledged.anchor
+    if not state.has_rejoined and state.lease and _was_newest(state, state.witnessed):
+        ready.update_state(has_rejoined=True, rejoin_ranks={})
+    is_unreplaced = (
+        state.lease is not None
+        or acknowledged.is_founding
+        or is_committee_always_fenced(list_memberships(acknowledged, environment.member_list))
+    )
+    if state.identity.has_lost_state and (
+        ready.state.has_rejoined or (is_unreplaced and _was_newest(state, acknowledged))
+    ):
+        ready.update_state(identity=replace(state.identity, has_lost_state=False))
+
+
+def _was_newest(state: ReplicaState, record: Record) -> bool:
+    """Return whether no child of `record` had been certified when this process started."""
+    voters = (voter for voter, rank in state.rejoin_ranks.items() if rank <= record.rank)
+    is_current = record.rank[:2] == state.anchor.rank[:2] and not state.is_fenced
+    return is_current and has_quorum(record, voters)

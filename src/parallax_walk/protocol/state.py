@@ -10,19 +10,26 @@ from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal, TermId
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.forks import Fork
-from parallax_walk.protocol.messages import ReadIndexReply, SurveyReply
+from parallax_walk.protocol.leases import Lease
+from parallax_walk.protocol.messages import (
+    ConfirmationRequest,
+    ReadIndexReply,
+    ReplacementReply,
+    ReplacementRequest,
+    SurveyReply,
+)
 from parallax_walk.protocol.records import (
     INITIAL_BALLOT,
     Ballot,
+    Committee,
     Entry,
     Holder,
-    Position,
+    Rank,
     Record,
     Signature,
     Voter,
 )
 from parallax_walk.protocol.rejoin import Identity
-from parallax_walk.protocol.resumption import ResumptionPlan
 
 
 class PendingSave(NamedTuple):
@@ -36,9 +43,41 @@ class Candidacy(msgspec.Struct, frozen=True):
     """A ballot of the open term in which this process has not proposed yet."""
 
     ballot: Ballot
-    # None except in a resumption.
-    plan: ResumptionPlan | None
+    # Empty except in a resumption.
+    participants: Committee
     promises: Mapping[Voter, AcceptorState] = {}
+
+
+class WitnessState(msgspec.Struct, frozen=True, array_like=True):
+    """A member's durable state. Each chain has one entry."""
+
+    # The newest record that a witness quorum is known to have stored. The anchor extends it.
+    witnessed: Chain
+    # The newest certificate that may be witnessed because of this member. At least `witnessed`.
+    acknowledged: Chain
+    # The member acknowledges no certificate of a lower configuration of this generation.
+    promised: Ballot = INITIAL_BALLOT
+
+
+class WitnessRound(NamedTuple):
+    committed: Chain
+    sites: frozenset[int] = frozenset()
+
+
+class PendingConfirmation(NamedTuple):
+    """Only a round with a higher id than `last_call_id` began after `request`."""
+
+    request: ConfirmationRequest
+    last_call_id: int
+
+
+class Replacement(NamedTuple):
+    """A candidate's newest call, and its replies so far."""
+
+    request: ReplacementRequest
+    reply: ReplacementReply
+    # In the last phase, the members whose promises had arrived before it. No others count.
+    promisers: frozenset[int] | None = None
 
 
 class Survey(NamedTuple):
@@ -53,10 +92,11 @@ class Survey(NamedTuple):
 class ReplicaState(msgspec.Struct, frozen=True):
     holder: Holder
 
-    # These four are stored.
+    # These five are stored.
     acceptor: AcceptorState
+    witness: WitnessState
     identity: Identity
-    # The newest proposal of this site. After a blackout it shows where the token went.
+    # The newest proposal of this site. A recovery may resume from it.
     authored: Proposal | None
     fork: Fork | None
 
@@ -73,14 +113,26 @@ class ReplicaState(msgspec.Struct, frozen=True):
     is_caught_up: bool = False
     # The hash of an anchor that the ledger of a site ahead neither extended nor contradicted.
     unconfirmed_hash: bytes | None = None
-    # Whether a quorum of continuous acceptors has confirmed a read of this process.
+    # By acceptor, the lowest rank of an accepted tail that it has reported to this process.
+    rejoin_ranks: Mapping[Voter, Rank] = {}
+    # From the newest round that began after a request of this process. None before the first.
+    lease: Lease | None = None
+    # Whether there was such a round, and `witness.witnessed` has all that preceded this start.
     has_rejoined: bool = False
+
+    # As a member: the certificates that it acknowledged, and does not know to be witnessed.
+    unwitnessed: tuple[Chain, ...] = ()
+
+    # As a coordinator: its open rounds by call id, and the requests that await one by site.
+    last_call_id: int = 0
+    rounds: Mapping[int, WitnessRound] = {}
+    confirmations: Mapping[int, PendingConfirmation] = {}
 
     # As an acceptor: the ballot in which it votes although the committee lacks its voter id.
     resumption: tuple[TermId, Ballot] | None = None
 
     # As a holder: the records whose token it has taken, and the one whose token it still has.
-    taken_tokens: Mapping[bytes, Position] = {}
+    taken_tokens: Mapping[bytes, Rank] = {}
     held_token: bytes | None = None
 
     # As a receiver: the verified votes by record hash and ballot, and the saves by record hash.
@@ -91,6 +143,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
     own_ballot: Ballot = INITIAL_BALLOT
     rejecting_ballot: Ballot = INITIAL_BALLOT
     candidacy: Candidacy | None = None
+    replacement: Replacement | None = None
     surveys: Mapping[int, Survey] = {}
 
     # As a reader: the newest round, or 0 if no read is open, and each acceptor's newest reply.
@@ -100,6 +153,23 @@ class ReplicaState(msgspec.Struct, frozen=True):
     @property
     def anchor(self) -> Record:
         return self.committed.entries[0].record
+
+    @property
+    def witnessed(self) -> Record:
+        return self.witness.witnessed.anchor
+
+    @property
+    def promised_configuration(self) -> Ballot:
+        return max(self.witness.promised, self.anchor.configuration)
+
+    @property
+    def awaits_replacement(self) -> bool:
+        """Whether this member has promised a configuration whose record it does not have."""
+        return self.witness.promised > self.anchor.configuration
+
+    @property
+    def needs_rejoin(self) -> bool:
+        return self.identity.has_lost_state or not self.has_rejoined
 
     @property
     def voter(self) -> Voter:
@@ -124,6 +194,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
 def create_state(
     holder: Holder,
     acceptor: AcceptorState,
+    witness: WitnessState,
     identity: Identity,
     authored: Proposal | None = None,
     fork: Fork | None = None,
@@ -132,7 +203,7 @@ def create_state(
     """Return the state of a process that starts with these stored values."""
     accepted, committed = acceptor.accepted, acceptor.chain.get_prefix(1)
     state = ReplicaState(
-        holder, acceptor, identity, authored, fork, committed, accepted, {}, min_generation
+        holder, acceptor, witness, identity, authored, fork, committed, accepted, {}, min_generation
     )
     state = observe_proposal(state, accepted)
     return state if authored is None else observe_proposal(state, authored)
@@ -153,6 +224,10 @@ def is_active(state: ReplicaState, environment: Environment) -> bool:
     return (
         state.is_caught_up
         and not state.is_fenced
+        and not state.awaits_replacement
         and environment.is_connected
-        and not (environment.has_lapsed_lease and state.is_acceptor_site)
     )
+
+
+def get_remaining_lease_s(state: ReplicaState, environment: Environment) -> float:
+    return state.lease.get_remaining_s(state.anchor, environment.time) if state.lease else 0.0

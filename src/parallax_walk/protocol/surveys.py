@@ -1,12 +1,11 @@
 """Asking every reachable site for its protocol state, and answering such requests."""
 
 from parallax_walk.protocol.environment import Environment
-from parallax_walk.protocol.forks import is_ancestry_hidden
 from parallax_walk.protocol.inventory import Inventory
-from parallax_walk.protocol.learning import learn_chain
+from parallax_walk.protocol.learning import is_descent_hidden, learn_chain
 from parallax_walk.protocol.messages import SurveyReply, SurveyRequest
 from parallax_walk.protocol.outputs import Ready
-from parallax_walk.protocol.resumption import SiteReport
+from parallax_walk.protocol.reports import SiteReport
 from parallax_walk.protocol.state import ReplicaState, Survey
 
 
@@ -30,18 +29,6 @@ def request_reports(ready: Ready, environment: Environment, survey_id: int) -> N
     )
 
 
-def drop_stale_replies(ready: Ready, environment: Environment, survey_id: int) -> None:
-    """A report describes one process. A site that has left or restarted is asked again."""
-    survey, reachable = ready.state.surveys[survey_id], environment.get_membership().reachable
-    replies = {
-        site: reply
-        for site, reply in survey.replies.items()
-        if site in reachable and environment.get_process(site) == reply.reporter
-    }
-    if len(replies) != len(survey.replies):
-        _set_survey(ready, survey_id, survey._replace(replies=replies))
-
-
 def receive_request(
     ready: Ready, environment: Environment, origin: int, request: SurveyRequest
 ) -> None:
@@ -51,8 +38,9 @@ def receive_request(
         return
     recent_hashes = [entry.record.weights_hash for entry in state.latest.chain.entries]
     weights_hashes = environment.list_available_weights(recent_hashes)
-    report = SiteReport(state.identity, state.acceptor, state.latest, weights_hashes)
-    reporter = environment.get_process(state.holder.site)
+    report = SiteReport(
+        state.identity, state.acceptor, state.latest, weights_hashes, state.promised_configuration
+    )
     awaits_recovery = state.min_generation > state.anchor.generation
     inventory = environment.get_inventory() if awaits_recovery else Inventory()
     reply = SurveyReply(
@@ -60,7 +48,6 @@ def receive_request(
         environment.manifest_serial,
         state.min_generation,
         report,
-        reporter,
         inventory,
     )
     ready.send_now([origin], reply)
@@ -81,7 +68,7 @@ def receive_reply(ready: Ready, environment: Environment, origin: int, reply: Su
     if is_usable and has_manifest and reply.manifest_generation >= survey.min_generation:
         replies = {**survey.replies, origin: reply}
         _set_survey(ready, reply.survey_id, survey._replace(replies=replies))
-    elif is_ancestry_hidden(ready.state.anchor, report.acceptor.chain.anchor):
+    elif is_descent_hidden(ready.state, report.acceptor.chain.anchor):
         anchors = {**survey.unverified_anchors, origin: report.acceptor.chain.anchor}
         _set_survey(ready, reply.survey_id, survey._replace(unverified_anchors=anchors))
 

@@ -61,6 +61,16 @@ def check_child(parent: Record, child: Record) -> None:
             "step": child.step == parent.step + changes_weights,
             "weights_hash": changes_weights or keeps_weights(parent, child),
             "term": child.term == parent.child_term,
+        }
+    if child.is_replacement:
+        rules |= {
+            "kind": is_elected and child.closes_term,
+            "configuration": child.configuration > parent.configuration,
+            "acceptors": [voter.site for voter in child.acceptors] == [child.configuration.site],
+        }
+    elif not is_recovery:
+        rules |= {
+            "configuration": child.configuration == parent.configuration,
             "acceptors": child.acceptors == parent.child_acceptors,
             "ballot": child.ballot > parent.child_ballot
             if is_elected

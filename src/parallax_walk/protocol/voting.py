@@ -35,7 +35,7 @@ def receive_proposal(
         return
     ready.state = state = observe_proposal(ready.state, proposal)
     rebased = proposal.rebase(state.committed)
-    if proposal.chain.anchor.position < state.anchor.position and (is_repeat or rebased is None):
+    if proposal.chain.anchor.rank < state.anchor.rank and (is_repeat or rebased is None):
         ready.send_now([origin], Commit(state.committed))
     if rebased is None or not may_vote(state, rebased.ballot) or not is_active(state, environment):
         return
@@ -83,7 +83,7 @@ def receive_promise_request(
         return
     state = ready.state
     # The ballot of a candidate that is behind may belong to a closed term.
-    if request.committed.anchor.position < state.anchor.position:
+    if request.committed.anchor.rank < state.anchor.rank:
         ready.send_now([origin], Commit(state.committed))
         return
     if not can_answer(state, environment):

@@ -14,6 +14,7 @@ from parallax_walk.protocol.versions import Version
 T = TypeVar("T")
 
 ACCEPTOR_KEY = "acceptor"
+WITNESS_KEY = "witness"
 IDENTITY_KEY = "identity"
 AUTHORED_KEY = "authored"
 FORK_KEY = "fork"
@@ -21,7 +22,7 @@ ELECTIONS_KEY = "elections"
 VERSIONS_KEY = "versions"
 INVENTORY_KEY = "weight_inventory"
 MANIFEST_KEY = "manifest"
-# The removed sites in the last manifest that a release before 0.5.0 stored, or 0 without one.
+# Release 0.5.0 wrote a value under this key at its first start.
 UPGRADE_REMOVED_COUNT_KEY = "upgrade_removed_count"
 # Has a value if a release before 0.5.0 created the state directory, or signed its manifest_file.
 LEGACY_STATE_KEY = "legacy_state"
@@ -42,7 +43,8 @@ class RestoreEvidence(Enum):
 
 def has_legacy_state(read_value: Callable[[str], bytes | None]) -> bool:
     """Return whether a release before 0.5.0 was the last to write what `read_value` reads."""
-    return bool(read_value(MANIFEST_KEY)) and not read_value(UPGRADE_REMOVED_COUNT_KEY)
+    later_keys = UPGRADE_REMOVED_COUNT_KEY, WITNESS_KEY
+    return bool(read_value(MANIFEST_KEY)) and not any(map(read_value, later_keys))
 
 
 def get_manifest_key(serial: int, digest: bytes) -> str:

@@ -1,5 +1,6 @@
 """Read-only access to a state directory, also while its node runs."""
 
+import math
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing
@@ -13,11 +14,12 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.errors import CorruptDataError, StorageError
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.protocol.state import WitnessState
 from parallax_walk.storage import layout
 from parallax_walk.storage.state_directory import (
     BLOB_DIRECTORY_NAME,
     DATABASE_NAME,
-    STATE_FORMAT_VERSION,
+    LEGACY_FORMAT_VERSIONS,
     check_format_version,
     decode_row,
 )
@@ -33,14 +35,22 @@ def _run_query(state_directory: Path, query: str, *parameters: object) -> Iterat
         raise StorageError(f"cannot read {path}: {error}") from error
 
 
+def _read_witnessed_slot(state_directory: Path) -> float:
+    """Return the last slot whose row is final. Up to state format 7, all rows were."""
+    value = read_value(state_directory, layout.WITNESS_KEY)
+    return layout.decode_stored(value, WitnessState).witnessed.anchor.slot if value else math.inf
+
+
 def read_ledger(state_directory: Path) -> Iterator[LedgerRow]:
-    """Yield the stored rows in slot order, from slot 1 or the retention horizon."""
-    for row in _run_query(state_directory, "SELECT slot, hash, row FROM ledger ORDER BY slot"):
+    """Yield the witnessed rows in slot order, from slot 1 or the retention horizon."""
+    query = "SELECT slot, hash, row FROM ledger WHERE slot <= ? ORDER BY slot"
+    for row in _run_query(state_directory, query, _read_witnessed_slot(state_directory)):
         yield decode_row(*row)
 
 
 def read_ledger_hashes(state_directory: Path) -> dict[int, bytes]:
-    return dict(_run_query(state_directory, "SELECT slot, hash FROM ledger"))
+    query = "SELECT slot, hash FROM ledger WHERE slot <= ?"
+    return dict(_run_query(state_directory, query, _read_witnessed_slot(state_directory)))
 
 
 def read_manifests(state_directory: Path) -> list[bytes]:
@@ -58,7 +68,7 @@ def read_value(state_directory: Path, key: str) -> bytes | None:
 def is_legacy_directory(state_directory: Path) -> bool:
     """Return whether a release before 0.5.0 created `state_directory`."""
     rows = list(_run_query(state_directory, "PRAGMA user_version"))
-    return any(version < STATE_FORMAT_VERSION for (version,) in rows) or bool(
+    return any(version in LEGACY_FORMAT_VERSIONS for (version,) in rows) or bool(
         read_value(state_directory, layout.LEGACY_STATE_KEY)
     )
 

@@ -37,8 +37,10 @@ logger = logging.getLogger(__name__)
 
 # The header has no checksum. Every format version is one byte with an odd number of set bits, so
 # that no flipped bit turns one into another.
-STATE_FORMAT_VERSION = 7
-_READABLE_FORMAT_VERSIONS = (1, 2, STATE_FORMAT_VERSION)
+STATE_FORMAT_VERSION = 11
+# Those of the releases before 0.5.0.
+LEGACY_FORMAT_VERSIONS = (1, 2)
+_READABLE_FORMAT_VERSIONS = (*LEGACY_FORMAT_VERSIONS, 7, STATE_FORMAT_VERSION)
 DATABASE_NAME = "state.db"
 BLOB_DIRECTORY_NAME = "weights"
 # SQLite silently drops the transactions after a damaged frame of its write-ahead log. This file
@@ -92,8 +94,16 @@ def check_format_version(database: sqlite3.Connection, path: Path) -> int:
 
 
 def ensure_store_id(state_directory: Path) -> int:
-    """Return the directory's store id, creating the directory if it does not exist."""
+    """Return the directory's store id, creating the directory if it does not exist.
+
+    A new directory is continuous until the next reboot, so that it can vote under this id.
+    """
+    is_new = not (state_directory / DATABASE_NAME).exists()
     with closing(StateDirectory(state_directory)) as store:
+        if is_new and store.continuity is Continuity.REBOOTED:
+            # Without a runtime directory, the first start counts as a reboot.
+            with suppress(StorageError):
+                store.mark_continuous()
         return store.store_id
 
 
@@ -348,10 +358,11 @@ class StateDirectory:
                 database.execute(f"PRAGMA user_version = {STATE_FORMAT_VERSION}")
         query = "SELECT store_id, ledger_end, write_count FROM identity"
         self.store_id, self._ledger_end, self._write_count = database.execute(query).fetchone()
-        if 0 < version < STATE_FORMAT_VERSION:
+        if version in LEGACY_FORMAT_VERSIONS:
             with database:
                 row = append_checksum(layout.LEGACY_STATE_KEY, b"1")
                 database.execute("REPLACE INTO state VALUES (?, ?, ?)", row)
+        if 0 < version < STATE_FORMAT_VERSION:
             # The stored rows stay as they are. An older release could not read the new ones.
             database.execute(f"PRAGMA user_version = {STATE_FORMAT_VERSION}")
         self._count_descriptor = os.open(self._path / WRITE_COUNT_NAME, os.O_WRONLY)

@@ -6,7 +6,6 @@ from dataclasses import replace
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.visits.record_builder import (
-    count_removed_sites,
     create_committee,
     create_next_committee,
 )
@@ -66,11 +65,20 @@ def plan_repaired_committee(context: Context, parent: Record) -> Committee | Non
     successors = create_next_committee(context, _choose_sites(context, parent), parent)
     if successors and count_usable_voters(successors) > count_usable_voters(parent.child_acceptors):
         return successors
-    # No blackout can be resumed until a record has counted each removed site.
-    has_new_removal = (parent.removed_site_count or 0) < count_removed_sites(context)
-    if has_new_removal and parent.kind is not Kind.GENESIS:
+    # Quorums of members are counted in the old lists until records have replaced them.
+    has_other_lists = context.plan_memberships(parent) != parent.memberships
+    # Only all members could replace a founding committee, so it votes even if no site can train.
+    if has_other_lists or parent.is_founding:
         return successors or parent.child_acceptors
     return None
+
+
+def choose_replacing_committee(context: Context, parent: Record) -> Committee:
+    """A founding committee keeps its sites, so that a later loss of their disks stays evident."""
+    view, current = context.topology.get_view(), [voter.site for voter in parent.child_acceptors]
+    if parent.is_founding:
+        view = replace(view, durable=view.durable | view.members.intersection(current))
+    return create_committee(context, complete_committee(view, current, parent.hash), parent)
 
 
 def _choose_sites(context: Context, parent: Record) -> list[int]:
@@ -96,10 +104,14 @@ def create_elected_entry(
     topology, parent, walk_state = context.topology, chain.tail, chain.entries[-1].walk_state
     route: tuple[int, ...] = ()
     changes: dict[str, object]
-    if candidacy.plan is not None:
+    if candidacy.participants:
         # The next term elects the holder, so reads resume even if no site can train.
         committee = create_committee(context, _choose_sites(context, parent), parent)
-        changes = {"next_holder": None, "next_acceptors": committee}
+        changes = {
+            "next_holder": None,
+            "next_acceptors": committee,
+            "is_refounding": parent.is_founding,
+        }
     elif walk := plan_repaired_walk(
         context, chain, stall_s, _has_discarded_update(candidacy, observed, parent)
     ):
@@ -117,7 +129,7 @@ def create_elected_entry(
         walk_state,
         ballot=candidacy.ballot,
         manifest_serial=max(parent.manifest_serial, context.manifest.serial),
-        removed_site_count=count_removed_sites(context),
+        memberships=context.plan_memberships(parent),
         walk_time_ms=parent.walk_time_ms + (round(1000 * stall_s) if parent.next_holder else 0),
         **changes,
     )

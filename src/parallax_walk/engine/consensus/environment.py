@@ -2,26 +2,12 @@
 
 from collections.abc import Callable, Iterable
 
-import msgspec
-
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.environment import Process
 from parallax_walk.protocol.inventory import Inventory
-from parallax_walk.storage.layout import MANIFEST_KEY, UPGRADE_REMOVED_COUNT_KEY
-
-
-def _load_upgrade_removed_count(context: Context, writer: DurableWriter) -> int:
-    """Return the stored count, or queue it for the write that replaces the stored manifest."""
-    host = context.host
-    if stored := host.disk.store.read_value(UPGRADE_REMOVED_COUNT_KEY):
-        return msgspec.msgpack.decode(stored, type=int)
-    signed_manifest = host.disk.store.read_value(MANIFEST_KEY)
-    sites = host.signer.verify_manifest(signed_manifest).sites if signed_manifest else ()
-    count = sum(site.removed for site in sites)
-    writer.set_value(UPGRADE_REMOVED_COUNT_KEY, msgspec.msgpack.encode(count))
-    return count
+from parallax_walk.protocol.records import MemberList
 
 
 class SiteEnvironment:
@@ -37,7 +23,6 @@ class SiteEnvironment:
         self._context = context
         self._writer = writer
         self._weights = weights
-        self.upgrade_removed_count = _load_upgrade_removed_count(context, writer)
         self.get_inventory = get_inventory
         self.get_membership = context.topology.get_view
 
@@ -58,12 +43,12 @@ class SiteEnvironment:
         return self._context.manifest_conflict is None and self.get_membership().has_majority
 
     @property
-    def has_lease(self) -> bool:
-        return self._context.lease.is_valid(self._context.get_time())
+    def member_list(self) -> MemberList:
+        return self._context.member_list
 
     @property
-    def has_lapsed_lease(self) -> bool:
-        return self._context.lease.is_lapsed(self._context.get_time())
+    def time(self) -> float:
+        return self._context.get_time()
 
     @property
     def can_write(self) -> bool:

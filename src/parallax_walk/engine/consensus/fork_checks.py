@@ -7,8 +7,8 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import AncestryRequest
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import ParallaxError
-from parallax_walk.protocol.forks import is_ancestry_hidden
 from parallax_walk.protocol.inputs import CheckAncestry
+from parallax_walk.protocol.learning import is_descent_hidden
 from parallax_walk.protocol.messages import AncestryReply, ForkProof
 from parallax_walk.protocol.outputs import RequestAncestry
 from parallax_walk.protocol.records import LedgerRow
@@ -33,11 +33,11 @@ class ForkChecks:
         distant = self._neighbors.distant_anchor
         if distant is not None and not self._context.topology.is_running(distant[0]):
             self._neighbors.distant_anchor = None
-        anchors = self._neighbors.get_anchors()
-        if any(anchor.election_slot > replica.anchor.slot for anchor in anchors.values()):
+        anchors, witnessed = self._neighbors.get_anchors(), replica.state.witnessed
+        if any(anchor.election_slot > witnessed.slot for anchor in anchors.values()):
             replica.apply_input(CheckAncestry(anchors))
         if replica.fork is None and self._may_be_stale():
-            self._send_request(RequestAncestry((), replica.anchor.slot))
+            self._send_request(RequestAncestry((), witnessed.slot))
         if replica.fork is not None and now - self._proof_sent_at >= timeouts.NOTICE_INTERVAL_S:
             self._proof_sent_at = now
             proof = ForkProof(replica.fork)
@@ -54,7 +54,7 @@ class ForkChecks:
     def _receive_reply(self, origin: int, reply: AncestryReply) -> None:
         topology, entries = self._context.topology, reply.committed.entries
         is_distant = origin in topology.advertisements and origin not in self._neighbors.statuses
-        if is_distant and entries and is_ancestry_hidden(self._replica.anchor, entries[0].record):
+        if is_distant and entries and is_descent_hidden(self._replica.state, entries[0].record):
             self._neighbors.distant_anchor = topology.get_holder(origin), entries[0].record
             self._context.request_poll()
 

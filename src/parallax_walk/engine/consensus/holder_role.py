@@ -29,6 +29,8 @@ from parallax_walk.protocol.records import Kind
 OWN_DIFF_DELAY_S = 0.002
 MAX_PROMPT_ELECTION_COUNT = 8
 MAX_MISSING_SAVE_COUNT = 1
+# The token waits for a witness round only beyond both of these limits.
+MAX_UNWITNESSED_SLOT_COUNT, MAX_UNWITNESSED_MS = 16, 10_000
 FENCED_MESSAGE = "fenced by a higher ballot"
 
 
@@ -92,7 +94,7 @@ class HolderRole:
             if self._has_orphaned_diff():
                 self._wait_for_orphaned_diff(turn)
             elif self._can_commit_soon():
-                if not self._must_catch_up(turn):
+                if not (self._must_catch_up(turn) or self._awaits_witnesses()):
                     turn.choose_work(replica.latest.chain)
             elif self._is_commit_overdue(turn):
                 self._resign(turn, "commits are stalled")
@@ -129,6 +131,15 @@ class HolderRole:
         max_count = 1 if is_idle else max(1, settings.max_slots_in_flight)
         voters = filter(self._context.topology.is_present, chain.anchor.child_acceptors)
         return chain.uncommitted_count < max_count and has_quorum(chain.anchor, voters)
+
+    def _awaits_witnesses(self) -> bool:
+        """Return whether so much is certified but not witnessed that more work may be in vain."""
+        anchor, witnessed = self._replica.anchor, self._replica.state.witnessed
+        return (
+            anchor.slot - witnessed.slot > MAX_UNWITNESSED_SLOT_COUNT
+            and anchor.walk_time_ms - witnessed.walk_time_ms > MAX_UNWITNESSED_MS
+            and not self._context.is_draining
+        )
 
     def _must_catch_up(self, turn: Turn) -> bool:
         """Return whether the turn waits for the weights that this site's saves still lack.

@@ -17,23 +17,20 @@ class Notices:
         self._received: PauseNotice | None = None
         context.network.subscribe(PauseNotice, self._receive_notice)
 
-    def announce(
-        self, cause: PauseCause, missing_sites: Iterable[int], restored_sites: Iterable[int]
-    ) -> None:
+    def announce(self, cause: PauseCause, restored_sites: Iterable[int] = ()) -> None:
         """Send the notice to all sites. The caller repeats this for as long as it holds."""
         context, now = self._context, self._context.get_time()
         if now - self._sent_at >= timeouts.NOTICE_INTERVAL_S:
             self._sent_at = now
-            position = self._replica.anchor.position
-            notice = PauseNotice(position, cause, sorted(missing_sites), sorted(restored_sites))
+            notice = PauseNotice(self._replica.anchor.rank, cause, sorted(restored_sites))
             context.network.multicast(context.topology.get_view().reachable, notice)
 
     def get_notice(self) -> PauseNotice | None:
         notice, age_s = self._received, self._context.get_time() - self._received_at
-        is_current = notice is not None and notice.position >= self._replica.anchor.position
+        is_current = notice is not None and notice.rank >= self._replica.anchor.rank
         return notice if is_current and age_s < timeouts.NOTICE_LIFETIME_S else None
 
     def _receive_notice(self, origin: int, notice: PauseNotice) -> None:
         site_count = len(self._context.manifest.sites)
-        if all(0 <= site < site_count for site in notice.missing_sites + notice.restored_sites):
+        if all(0 <= site < site_count for site in notice.restored_sites):
             self._received, self._received_at = notice, self._context.get_time()

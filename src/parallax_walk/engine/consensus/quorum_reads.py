@@ -1,6 +1,7 @@
 """Timing the rounds in which the acceptors confirm this site's certificate."""
 
 from parallax_walk.engine import timeouts
+from parallax_walk.engine.consensus.coordinator import get_round_interval_s
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.replica_view import QuorumRead
@@ -16,12 +17,20 @@ class QuorumReads:
         self._replica = replica
         self._reads: list[QuorumRead] = []
         self._round_started_at = float("-inf")
+        self._progress_at = context.get_time()
         self._round_committee: object = None
         self._is_round_scheduled = False
         self._checked_state: object = None
-        self._rejoin_read = self.open_read(timeouts.REJOIN_RETRY_INTERVAL_S)
+
+    @property
+    def is_read_overdue(self) -> bool:
+        """Whether reads are open and none is confirmed, as when no acceptor has a lease."""
+        waited_s = self._context.get_time() - self._progress_at
+        return bool(self._reads) and waited_s > 2 * timeouts.READ_RETRY_INTERVAL_S
 
     def open_read(self, retry_interval_s: float) -> QuorumRead:
+        if not self._reads:
+            self._progress_at = self._context.get_time()
         self._reads.append(read := QuorumRead(self._context.create_id(), retry_interval_s))
         self._context.request_poll()
         return read
@@ -32,19 +41,21 @@ class QuorumReads:
 
     def poll(self) -> None:
         replica = self._replica
-        if not self._reads or not replica.is_active:
+        if not (self._reads or replica.state.needs_rejoin) or not replica.is_active:
             return
         # Only a new state can confirm a read, and a reply that counts for one counts for all
         # earlier ones.
         is_new, self._checked_state = replica.state is not self._checked_state, replica.state
         while (
-            is_new and self._reads and is_read_confirmed(replica.state, self._reads[0].arrival_id)
+            is_new
+            and self._reads
+            and is_read_confirmed(replica.state, replica.environment, self._reads[0].arrival_id)
         ):
-            read = self._reads.pop(0)
-            read.confirmed_step = replica.anchor.published.step
-            if read is self._rejoin_read:
-                replica.apply_input(FinishRejoin(read.arrival_id))
-        if self._reads:
+            self._reads.pop(0).confirmed_step = replica.anchor.published.step
+            self._progress_at = self._context.get_time()
+        if is_new and replica.state.needs_rejoin:
+            replica.apply_input(FinishRejoin())
+        if self._reads or replica.state.needs_rejoin:
             self._start_round_if_due()
         else:
             replica.apply_input(FinishReads())
@@ -52,10 +63,16 @@ class QuorumReads:
     def _start_round_if_due(self) -> None:
         context, committee = self._context, self._replica.anchor.child_acceptors
         round_id = self._replica.state.read_round_id
-        is_new = self._reads[-1].arrival_id > round_id or committee != self._round_committee
+        arrival_id = self._reads[-1].arrival_id if self._reads else 0
+        is_new = arrival_id >= round_id or committee != self._round_committee
         interval_s = timeouts.MIN_READ_ROUND_INTERVAL_S
         if not is_new:
-            interval_s = min(read.retry_interval_s for read in self._reads)
+            rejoin_interval_s = max(
+                2 * get_round_interval_s(context), timeouts.READ_RETRY_INTERVAL_S
+            )
+            interval_s = min(
+                (read.retry_interval_s for read in self._reads), default=rejoin_interval_s
+            )
         if context.get_time() - self._round_started_at >= interval_s:
             self._round_started_at, self._round_committee = context.get_time(), committee
             self._replica.apply_input(StartReadRound(context.create_id()))

@@ -21,7 +21,7 @@ from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import AncestryRequest
 from parallax_walk.engine.versions.archive import Archive
-from parallax_walk.engine.visits.record_builder import count_removed_sites, create_committee
+from parallax_walk.engine.visits.record_builder import create_committee
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.forks import (
@@ -42,6 +42,7 @@ from parallax_walk.protocol.inventory import (
 )
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.protocol.messages import AncestryReply
+from parallax_walk.protocol.quorums import has_replacement_quorum
 from parallax_walk.protocol.records import LedgerRow, Record, RecoveryDetails
 from parallax_walk.protocol.recovery import (
     NO_CHOICES,
@@ -49,10 +50,11 @@ from parallax_walk.protocol.recovery import (
     describe_recovery,
     explain_loss,
     is_order_obsolete,
+    list_intact_sites,
     may_have_unfenced_quorum,
     select_recovered_chain,
 )
-from parallax_walk.protocol.resumption import SiteReport
+from parallax_walk.protocol.reports import SiteReport
 from parallax_walk.protocol.startup import is_anchor_extended
 from parallax_walk.protocol.steps import compute_step_offset
 from parallax_walk.protocol.surviving_weights import (
@@ -285,7 +287,7 @@ class RecoveryPlanner:
         except ConfigurationError as error:
             callback(error)
             return
-        now, site_count = context.get_time(), len(context.manifest.sites)
+        now = context.get_time()
         expiries = {
             site: self._lease_expiry_times.setdefault(
                 (survey.min_generation, site), now + RECOVERY_DELAY_S
@@ -294,7 +296,9 @@ class RecoveryPlanner:
         }
         fenced = list(expiries)
         has_conflict = bool(context.manifest.conflicting_recoveries)
-        if may_have_unfenced_quorum(self._replica.state, newest, reports, site_count, has_conflict):
+        if may_have_unfenced_quorum(
+            self._replica.state, newest, reports, context.member_list, has_conflict
+        ):
             fenced = [site for site, expiry in expiries.items() if expiry <= now]
         has_majority = 2 * len(members & set(fenced)) > len(members)
         # A site that first answers during the wait does not prolong it.
@@ -328,7 +332,9 @@ class RecoveryPlanner:
         inventories = drop_abandoned_weights(site_inventories.values(), choices, previous)
         point = RecoveryPoint(newest.entries[-1], create_label(newest.tail))
         is_available = newest.tail.weights_hash in sources
-        if not is_available or explain_loss(state, newest, point.weights, reports):
+        if not is_available or explain_loss(
+            state, newest, point.weights, reports, context.member_list
+        ):
             labels = [*search.labels, *map(create_label, listed)]
             if previous and not is_history_ambiguous(manifest, state.anchor):
                 labels += list_record_labels(previous)
@@ -338,7 +344,7 @@ class RecoveryPlanner:
             self._check_descendants_kept(
                 {site: reports[site] for site in site_inventories}, choices
             )
-        loss = explain_loss(state, newest, weights, reports)
+        loss = explain_loss(state, newest, weights, reports, context.member_list)
         if manifest.conflicting_recoveries:
             loss = self._describe_discarded_history(reports)
         elif state.fork is not None:
@@ -384,8 +390,9 @@ class RecoveryPlanner:
             dropped_serial,
             choices,
             get_lossy_generation(manifest),
-            count_removed_sites(context),
+            (context.member_list,),
             order.version.weights_hash if order and dropped_serial else None,
+            is_founding=not has_replacement_quorum([view.members], list_intact_sites(reports)),
         )
         summary = describe_recovery(entry.record)
         if weights.provenance is Provenance.UNKNOWN:

@@ -1,4 +1,4 @@
-"""Timing a candidacy: a pre-vote or a survey, then the promises, the weights and the proposal."""
+"""Timing a candidacy: the pre-vote, the promises, the weights and the proposal."""
 
 from dataclasses import dataclass, field
 
@@ -7,7 +7,7 @@ from parallax_walk.engine.consensus import elected_records
 from parallax_walk.engine.consensus.notices import Notices
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.replica import Replica
-from parallax_walk.engine.consensus.resumer import Resumer
+from parallax_walk.engine.consensus.surveys import Surveys
 from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.weight_search import WeightSearch
@@ -19,7 +19,7 @@ from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import TOKEN_PRIORITY
 from parallax_walk.protocol import candidate
 from parallax_walk.protocol.chain import Chain, TermId, get_term_id
-from parallax_walk.protocol.election import select_elected_chain
+from parallax_walk.protocol.election import list_participants, select_elected_chain
 from parallax_walk.protocol.inputs import OpenBallot, ProposeElected, RequestPromises
 from parallax_walk.protocol.records import Ballot, Kind, Record, Voter
 from parallax_walk.protocol.state import Candidacy
@@ -45,7 +45,7 @@ class Regenerator:
         weights: WeightStore,
         watchdog: Watchdog,
         proposer: Proposer,
-        resumer: Resumer,
+        surveys: Surveys,
         notices: Notices,
     ) -> None:
         self._context = context
@@ -53,12 +53,10 @@ class Regenerator:
         self._weights = weights
         self._watchdog = watchdog
         self._proposer = proposer
-        self._resumer = resumer
-        self._search = WeightSearch(context, resumer.surveys, notices)
+        self._search = WeightSearch(context, surveys, notices)
         self._attempt: Attempt | None = None
         self._suspicious_since: float | None = None
         self._retry_at = float("-inf")
-        self._resumption_started_at = context.get_time()
         self._attempt_count = 0
         # The attempts since the last commit that failed to receive weights which another site has.
         self._failed_fetch_count = 0
@@ -74,17 +72,12 @@ class Regenerator:
     def poll(self) -> None:
         replica, attempt = self._replica, self._attempt
         is_eligible = replica.is_acceptor_site and replica.is_active
-        is_resumer = is_eligible and self._is_resumer()
-        if not is_resumer:
-            self._resumer.stop_survey()
         if not is_eligible or (attempt and attempt.term_id != get_term_id(replica.anchor)):
             self._attempt = self._suspicious_since = None
             self._search.stop_search()
             return
         if attempt is not None and attempt.has_ballot:
             self._continue_prepare(attempt)
-        elif is_resumer:
-            self._start_resumption()
         elif not self._is_regeneration_needed():
             self._attempt = self._suspicious_since = None
             self._search.stop_search()
@@ -92,38 +85,30 @@ class Regenerator:
             self._continue_pre_vote(attempt)
         self._search.poll()
 
-    def _is_resumer(self) -> bool:
-        """While the first site's resumption stalls, those that have the weights try in turn."""
-        state, now = self._replica.state, self._context.get_time()
-        if state.resumption is None or state.resumption[0] != get_term_id(state.anchor):
-            self._resumption_started_at = now
-        turn = int((now - self._resumption_started_at) / self._get_max_fetch_s())
-        has_weights = self._weights.has_file(state.acceptor.chain.tail.weights_hash)
-        return self._resumer.is_responsible(turn if has_weights else 0)
+    def _needs_resumption(self) -> bool:
+        return bool(list_participants(self._replica.state, self._replica.environment))
 
     def _is_regeneration_needed(self) -> bool:
         state = self._replica.state
         if state.voter not in state.anchor.child_acceptors:
             return False
-        is_own_ballot = self._watchdog.get_candidate_ballot() == state.own_ballot
-        return self._watchdog.update_suspicion() or (is_own_ballot and not self._proposer.is_busy)
-
-    def _start_resumption(self) -> None:
-        context, replica, now = self._context, self._replica, self._context.get_time()
-        self._attempt = None
-        term_id = get_term_id(replica.anchor)
-        is_proposed = replica.state.resumption == (term_id, replica.latest.ballot)
-        if now < self._retry_at or (is_proposed and self._proposer.is_busy):
-            return
-        if self._resumer.open_resumption():
-            self._attempt = Attempt(context.create_id(), term_id, now)
-            self._start_prepare(self._attempt)
+        ballot = self._watchdog.get_candidate_ballot()
+        return (
+            self._watchdog.update_suspicion()
+            or (ballot == state.own_ballot and not self._proposer.is_busy)
+            or (ballot is None and self._needs_resumption())
+        )
 
     def _start_attempt(self) -> Attempt | None:
         context, anchor = self._context, self._replica.anchor
         now, durable = context.get_time(), context.topology.get_view().durable
         voters = [voter for voter in anchor.child_acceptors if context.topology.is_present(voter)]
-        if now < self._retry_at or not candidate.has_quorum(anchor, voters):
+        # A founding committee admits empty disks only until it votes, and no round can do so yet.
+        can_elect = candidate.has_quorum(anchor, voters) and (
+            not anchor.is_founding or context.can_witness(anchor) or self._has_voted()
+        )
+        needs_resumption = self._needs_resumption()
+        if now < self._retry_at or not (can_elect or needs_resumption):
             self._suspicious_since = None
             return None
         if self._suspicious_since is None:
@@ -141,7 +126,8 @@ class Regenerator:
         stall_s = context.get_time() - self._replica.committed_at
         chain = self._replica.latest.chain
         if not (
-            elected_records.plan_repaired_walk(context, chain, stall_s)
+            needs_resumption
+            or elected_records.plan_repaired_walk(context, chain, stall_s)
             or elected_records.plan_repaired_committee(context, chain.tail)
             or (chain.closes_term and chain.tail.next_holder is None)
         ):
@@ -149,6 +135,9 @@ class Regenerator:
             return None
         self._attempt = Attempt(context.create_id(), get_term_id(anchor), now)
         return self._attempt
+
+    def _has_voted(self) -> bool:
+        return self._replica.state.acceptor.chain.uncommitted_count > 0
 
     def _check_own_update(self) -> None:
         """Give way if this site's update got no quorum even after the site had won an election."""
@@ -179,7 +168,7 @@ class Regenerator:
 
     def _continue_pre_vote(self, attempt: Attempt) -> None:
         context, replica = self._context, self._replica
-        if candidate.has_quorum(replica.anchor, attempt.grants):
+        if candidate.has_quorum(replica.anchor, attempt.grants) or self._needs_resumption():
             replica.apply_input(OpenBallot(list(attempt.grants.values())))
             self._start_prepare(attempt)
         elif context.get_time() - attempt.progress_at > self._get_timeout_s():
@@ -195,8 +184,8 @@ class Regenerator:
         attempt.has_ballot = True
         attempt.progress_at, attempt.sent_at = context.get_time(), float("-inf")
         self._attempt_count += 1
-        if plan := state.candidacy.plan:
-            context.log_event(events.ResumptionStarted(state.anchor.slot, plan.rule.value))
+        if state.candidacy.participants:
+            context.log_event(events.ResumptionStarted(state.anchor.slot))
         else:
             is_first_election = state.latest.chain.tail.next_holder is None
             event = events.ElectionStarted if is_first_election else events.RegenerationStarted
@@ -221,8 +210,8 @@ class Regenerator:
             self._end_attempt()
             self._propose_chain(candidacy, chain)
             return
-        if chain is not None and candidacy.plan is not None:
-            # All participants have promised, and another resumer may supersede this ballot
+        if chain is not None and candidacy.participants:
+            # All participants have promised, and another candidate may supersede this ballot
             # before its timeout.
             self._record_required_weights(chain)
         timeout_s = self._get_timeout_s()
@@ -273,9 +262,6 @@ class Regenerator:
                 for voter, state in candidacy.promises.items()
                 if state.chain.tail.weights_hash == weights_hash
             ]
-            if candidacy.plan is not None:
-                reports = candidacy.plan.reports.items()
-                likely = [s for s, report in reports if weights_hash in report.weights_hashes]
             likely += self._search.list_sources(weights_hash)
             return [likely, get_acceptor_sites(chain) + get_recent_holder_sites(chain)]
 

@@ -4,8 +4,6 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import Any, TypeVar, get_args
 
-from msgspec.structs import replace
-
 from parallax_walk.config.manifest_validation import is_retired_index
 from parallax_walk.engine import events
 from parallax_walk.engine.consensus.catalog import WeightCatalog
@@ -14,15 +12,24 @@ from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.replica_view import CommitListener
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.protocol import inputs, machine
-from parallax_walk.protocol.acceptor import AcceptorState
+from parallax_walk.migrations import protocol_state
+from parallax_walk.protocol import inputs, leases, machine
+from parallax_walk.protocol.acceptor import AcceptorState, learn_commit
 from parallax_walk.protocol.chain import Chain, Proposal, create_root_chain
 from parallax_walk.protocol.forks import Fork, may_have_other_history
 from parallax_walk.protocol.messages import ProtocolMessage, Votes
-from parallax_walk.protocol.outputs import AdvertiseVoter, Output, Ready, Send, SendVotes
+from parallax_walk.protocol.outputs import (
+    AdvertiseVoter,
+    AnswerCall,
+    Output,
+    Ready,
+    Send,
+    SendVotes,
+)
 from parallax_walk.protocol.records import Entry, LedgerRow, Record, encode_vote
 from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
-from parallax_walk.protocol.state import ReplicaState, create_state, is_active
+from parallax_walk.protocol.saves import MAX_PENDING_SLOT_COUNT
+from parallax_walk.protocol.state import ReplicaState, WitnessState, create_state, is_active
 from parallax_walk.protocol.versions import Version
 from parallax_walk.storage import layout
 
@@ -36,6 +43,11 @@ _POLLED_FIELDS = (
     "candidacy",
     "surveys",
     "read_replies",
+    "witness",
+    "identity",
+    "lease",
+    "confirmations",
+    "replacement",
 )
 
 
@@ -60,6 +72,11 @@ class Replica:
         # The slot of the first certificate that this process saw with the current step.
         self.step_slot = self.anchor.slot
         self._commit_listeners: list[CommitListener] = []
+        self._witness_listeners: list[CommitListener] = []
+        # The known records after the witnessed one, up to the anchor.
+        self._unwitnessed_records: list[Record] = []
+        # Since when this process has known the anchor's configuration.
+        self._configured_at = context.get_time()
         self._handlers: dict[type[Output], Callable[[Any], None]] = {
             Send: lambda output: context.network.multicast(output.destinations, output.message),
             SendVotes: self._send_votes,
@@ -93,6 +110,12 @@ class Replica:
     def add_commit_listener(self, listener: CommitListener) -> None:
         self._commit_listeners.append(listener)
 
+    def add_witness_listener(self, listener: CommitListener) -> None:
+        self._witness_listeners.append(listener)
+
+    def may_publish(self, parent: Record) -> bool:
+        return leases.may_publish(parent, self._context.get_time() - self._configured_at)
+
     def subscribe(self, output_type: type[AnyOutput], handler: Callable[[AnyOutput], None]) -> None:
         self._handlers[output_type] = handler
 
@@ -110,6 +133,8 @@ class Replica:
         if ready.state is not old:
             self._set_state(ready.state)
             self.writer.set_state(ready.state)
+            if ready.first_abandoned_slot is not None:
+                self._abandon_records(ready.first_abandoned_slot)
             self.writer.add_rows(ready.rows)
             self._report_changes(old, ready)
         self._handle_outputs(ready.immediate_outputs)
@@ -135,6 +160,9 @@ class Replica:
             for entry in chain.entries:
                 yield entry.record.weights_hash
             yield chain.tail.staged.weights_hash
+        for state in self.writer.list_states():
+            for chain in (state.witness.witnessed, state.witness.acknowledged, *state.unwitnessed):
+                yield chain.anchor.weights_hash
         for save in self.state.pending_saves.values():
             yield save.entry.record.weights_hash
 
@@ -146,7 +174,21 @@ class Replica:
         self.committed, self.latest = state.committed, state.latest
         self.is_caught_up, self.has_rejoined = state.is_caught_up, state.has_rejoined
         self.is_acceptor_site = state.is_acceptor_site
-        self._context.voter = state.voter
+        self.witnessed = state.witness.witnessed
+        self._context.voter, self._context.witnessed = state.voter, state.witnessed
+
+    def _abandon_records(self, first_slot: int) -> None:
+        self.writer.abandon_rows(first_slot)
+        records = self._unwitnessed_records
+        self._unwitnessed_records = [item for item in records if item.slot < first_slot]
+
+    def _report_witnessed(self) -> None:
+        newest, known = self.state.witnessed, self._unwitnessed_records
+        known = [item for item in known if item.generation == newest.generation]
+        self._unwitnessed_records = [item for item in known if item.slot > newest.slot]
+        records = [*(item for item in known if item.slot < newest.slot), newest]
+        for listener in self._witness_listeners:
+            listener(records)
 
     def _report_changes(self, old: ReplicaState, ready: Ready) -> None:
         context, state = self._context, ready.state
@@ -166,8 +208,14 @@ class Replica:
             if self.anchor.generation != old.anchor.generation:
                 self.has_left_fork = may_have_other_history(old.anchor, self.anchor, old.fork)
             self.committed_at = context.get_time()
+            if self.anchor.configuration != old.anchor.configuration:
+                self._configured_at = self.committed_at
+            self._unwitnessed_records += ready.committed_records
+            del self._unwitnessed_records[:-MAX_PENDING_SLOT_COUNT]
             for listener in self._commit_listeners:
                 listener(ready.committed_records)
+        if state.witness.witnessed is not old.witness.witnessed:
+            self._report_witnessed()
         if any(getattr(state, name) is not getattr(old, name) for name in _POLLED_FIELDS):
             context.request_poll()
 
@@ -176,15 +224,15 @@ class Replica:
             self._handlers[type(output)](output)
 
     def _handle_durable_outputs(self, ready: Ready) -> None:
-        """Drop the votes of an earlier generation, whose acceptor state may never have been stored.
+        """Drop the votes and replies of an earlier generation, which may never have been stored.
 
-        The writer stores only the newest state, and a recovery resets the acceptor state.
+        The writer stores only the newest state, and a recovery resets what they promise.
         """
         is_same_generation = ready.state.anchor.generation == self.anchor.generation
         self._handle_outputs(
             output
             for output in ready.durable_outputs
-            if is_same_generation or not isinstance(output, SendVotes)
+            if is_same_generation or not isinstance(output, SendVotes | AnswerCall)
         )
 
     def _send_votes(self, output: SendVotes) -> None:
@@ -215,16 +263,19 @@ def _load_state(context: Context) -> tuple[ReplicaState, Identity]:
 
     acceptor = read_value(layout.ACCEPTOR_KEY, AcceptorState)
     identity = read_value(layout.IDENTITY_KEY, Identity)
-    if identity is None:
-        # The first run of this disk, or the first after state format 1.
-        identity = Identity(store.store_id, has_lost_state=acceptor is None)
-        if acceptor is None:
-            acceptor = AcceptorState(create_root_chain(Entry(context.manifest.genesis, b"")))
-        acceptor = replace(acceptor, accepted_position=acceptor.chain.tail.position)
+    if acceptor is None:
+        acceptor = AcceptorState(create_root_chain(Entry(context.manifest.genesis, b"")))
+        identity = identity or Identity(store.store_id, has_lost_state=True)
+    elif identity is None:
+        acceptor, identity = protocol_state.add_identity(acceptor, store.store_id)
+    witness = read_value(layout.WITNESS_KEY, WitnessState)
+    witness = witness or protocol_state.create_witness_state(acceptor)
     named_ids = [voter.voter_id for voter in acceptor.chain.get_voters()]
     state = create_state(
         context.holder,
-        acceptor,
+        # The values of a damaged database may be salvaged from different times.
+        learn_commit(acceptor, witness.acknowledged),
+        witness,
         renew_identity(identity, store.continuity, context.holder.boot_id, named_ids),
         read_value(layout.AUTHORED_KEY, Proposal | None),
         read_value(layout.FORK_KEY, Fork | None),

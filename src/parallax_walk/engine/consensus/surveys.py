@@ -6,7 +6,7 @@ from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.protocol.inputs import CloseSurvey, OpenSurvey, RequestReports
-from parallax_walk.protocol.resumption import SiteReport
+from parallax_walk.protocol.reports import SiteReport
 from parallax_walk.protocol.surveys import get_reports
 
 

@@ -120,7 +120,7 @@ class Watchdog:
             return
         state, candidate_ballot = replica.state, self.get_candidate_ballot()
         is_retry = candidate_ballot is not None and candidate_ballot.site == origin
-        if request.committed.anchor.position < replica.anchor.position:
+        if request.committed.anchor.rank < replica.anchor.rank:
             network.send(origin, Commit(replica.committed))
         elif can_answer(state, replica.environment) and (is_retry or self.update_suspicion()):
             ballot = state.acceptor.promised_ballot

@@ -4,7 +4,7 @@ from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.notices import Notices
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
-from parallax_walk.protocol.resumption import SiteReport
+from parallax_walk.protocol.reports import SiteReport
 from parallax_walk.status import PauseCause
 
 
@@ -51,4 +51,4 @@ class WeightSearch:
                 self._surveys.close_survey(self._survey)
                 self._survey, self._opened_at = self._surveys.open_survey(), now
         if self.required_hash is not None and self.is_missing(self.required_hash):
-            self._notices.announce(PauseCause.NO_WEIGHTS, (), ())
+            self._notices.announce(PauseCause.NO_WEIGHTS)

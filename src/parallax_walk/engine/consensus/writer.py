@@ -1,5 +1,6 @@
 """The one writer of a site's database: batches changes, and runs what waits for them."""
 
+import math
 from collections.abc import Callable, Iterable
 
 import msgspec
@@ -16,6 +17,7 @@ MAX_UNWRITTEN_ROW_COUNT = 4096
 # The stored fields of `ReplicaState`, by their keys.
 _FIELDS_BY_KEY = {
     layout.ACCEPTOR_KEY: "acceptor",
+    layout.WITNESS_KEY: "witness",
     layout.IDENTITY_KEY: "identity",
     layout.AUTHORED_KEY: "authored",
     layout.FORK_KEY: "fork",
@@ -36,6 +38,8 @@ class DurableWriter:
         self._values: dict[str, bytes] = {}
         self._writing_values: dict[str, bytes] = {}
         self._rows: list[LedgerRow] = []
+        # The next write first deletes the stored rows from the lowest of these slots on.
+        self._abandoned_slots: list[int] = []
         # Used as an ordered set.
         self._callbacks: dict[Callable[[], None], None] = {}
         self._is_writing = False
@@ -55,6 +59,12 @@ class DurableWriter:
         """A manifest is queued before the state that it fences, so one write stores both."""
         return self._stored_state.min_generation if self._has_written else 0
 
+    @property
+    def last_final_slot(self) -> int:
+        """The stored rows after this slot can still be abandoned, or already are."""
+        has_same_branch = self._stored_state.anchor.rank[:2] == self._state.anchor.rank[:2]
+        return (self._state if has_same_branch else self._stored_state).witnessed.slot
+
     def set_state(self, state: ReplicaState) -> None:
         self._state = state
 
@@ -62,6 +72,11 @@ class DurableWriter:
         """Queue `rows`. The ledger sync fetches those that a full queue drops."""
         if len(self._rows) < MAX_UNWRITTEN_ROW_COUNT:
             self._rows += rows
+
+    def abandon_rows(self, first_slot: int) -> None:
+        """Drop the queued and the stored rows from `first_slot` on."""
+        self._rows = [row for row in self._rows if row.record.slot < first_slot]
+        self._abandoned_slots.append(first_slot)
 
     def set_value(self, key: str, value: bytes) -> None:
         self._values[key] = value
@@ -99,6 +114,7 @@ class DurableWriter:
             state.authored is not stored.authored
             or state.identity is not stored.identity
             or state.fork is not stored.fork
+            or self._abandoned_slots
         ):
             interval_s = 0
         if now - self._written_at >= interval_s and not self.is_idle:
@@ -123,6 +139,7 @@ class DurableWriter:
         state, values, rows, callbacks = self._state, self._values, self._rows, self._callbacks
         self._values, self._rows, self._callbacks = {}, [], {}
         self._is_writing, self._writing_state, self._writing_values = True, state, values
+        abandoned_slots, self._abandoned_slots = self._abandoned_slots, []
         is_first_write = not self._has_written
         batch = values | {
             key: msgspec.msgpack.encode(getattr(state, _FIELDS_BY_KEY[key]))
@@ -130,6 +147,8 @@ class DurableWriter:
         }
 
         def write_batch() -> int:
+            if abandoned_slots:
+                self._store.truncate_ledger(min(abandoned_slots), state.anchor.generation + 1)
             ledger_end = self._store.write_batch(batch, rows)
             if is_first_write:
                 self._store.mark_continuous()
@@ -142,7 +161,10 @@ class DurableWriter:
             if isinstance(result, ParallaxError):
                 self._set_error(str(result))
                 self._values = values | self._values
-                self._rows = (rows + self._rows)[:MAX_UNWRITTEN_ROW_COUNT]
+                stop = min(self._abandoned_slots, default=math.inf)
+                kept_rows = [row for row in rows if row.record.slot < stop]
+                self._abandoned_slots += abandoned_slots
+                self._rows = (kept_rows + self._rows)[:MAX_UNWRITTEN_ROW_COUNT]
                 self._callbacks = callbacks | self._callbacks
                 return
             self.storage_error, self._stored_state, self.ledger_end = None, state, result

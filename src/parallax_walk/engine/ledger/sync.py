@@ -120,7 +120,7 @@ class LedgerSync:
     def _scan_ledger(self, preferred_source: int | None) -> None:
         if self._is_history_ambiguous():
             return
-        manifest, last_slot = self._get_manifest(), self._replica.anchor.slot
+        manifest, last_slot = self._get_manifest(), self._replica.writer.last_final_slot
         # Rows that were in memory when a recovery arrived must not be written after the pruning.
         if self._is_scanning or (
             manifest.recovery and not self._replica.writer.is_value_stored(MANIFEST_KEY)
@@ -203,13 +203,14 @@ class LedgerSync:
         anchor, manifest = self._replica.anchor, self._get_manifest()
         is_shown = is_same_history(anchor, request.anchor) and not self._is_history_ambiguous()
         requested = request.gaps[:MAX_GAP_COUNT] if is_shown else []
+        last_slot = self._replica.writer.last_final_slot
         limit = MAX_URGENT_ROW_COUNT if request.is_urgent else MAX_ROW_COUNT
         priority = TOKEN_PRIORITY if request.is_urgent else LEDGER_PRIORITY
 
         def read_rows() -> list[LedgerRow]:
             first_slot = self._scanner.get_first_verified_slot(manifest)
             gaps = [
-                range(max(start, first_slot), min(stop, anchor.slot + 1))
+                range(max(start, first_slot), min(stop, last_slot + 1))
                 for start, stop in requested
                 if 0 < start <= anchor.slot
             ]

@@ -9,6 +9,7 @@ from parallax_walk.engine.messages import Advertisements
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.overlay.topology import Advertisement
+from parallax_walk.protocol.records import Rank
 from parallax_walk.walk.state import MAX_SITE_COUNT
 
 # The first change is sent at once, and the changes that follow it in batches. The interval grows
@@ -28,13 +29,13 @@ class LinkState:
         context: Context,
         neighbors: Neighbors,
         spendings: SpendingTable,
-        boot_position: tuple[int, int],
+        boot_rank: Rank,
     ) -> None:
         self._context = context
         self._topology = context.topology
         self._neighbors = neighbors
         self._spendings = spendings
-        self._own = Advertisement(context.site, 1, context.holder.boot_id, 0, boot_position)
+        self._own = Advertisement(context.site, 1, context.holder.boot_id, 0, boot_rank)
         self._topology.merge(self._own)
         # The sites whose advertisements changed, each with the neighbor that sent the change.
         self._unsent: dict[int, int] = {}

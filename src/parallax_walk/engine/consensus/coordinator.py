@@ -1,0 +1,131 @@
+"""Timing the witness rounds, and asking their coordinator for this process's confirmation."""
+
+import math
+from dataclasses import dataclass, field
+
+from parallax_walk.engine import timeouts
+from parallax_walk.engine.consensus.member_calls import MemberCalls
+from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.messages import KeepWeights, WeightsKept
+from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.inputs import StartWitnessRound
+from parallax_walk.protocol.messages import ConfirmationRequest, MemberRequest, WitnessRequest
+from parallax_walk.protocol.state import get_remaining_lease_s
+
+# The loss of a quorum of acceptors then leaves one disk with the weights of a witnessed record.
+WEIGHT_COPY_COUNT = 5
+
+
+@dataclass(slots=True)
+class _Preparation:
+    """The certificate of the next round, and the sites that have stored its weights."""
+
+    committed: Chain
+    deadline: float
+    asked_sites: frozenset[int]
+    keepers: set[int] = field(default_factory=set)
+
+
+def get_round_interval_s(context: Context) -> float:
+    interval_s = timeouts.ROUND_INTERVAL_PER_MEMBER_S * len(context.topology.static_view.members)
+    return min(interval_s, timeouts.MAX_ROUND_INTERVAL_S)
+
+
+class Coordinator:
+    """One acceptor coordinates. Two that do so while their views differ only cost messages."""
+
+    def __init__(self, context: Context, replica: Replica, calls: MemberCalls) -> None:
+        self._context = context
+        self._replica = replica
+        self._preparation: _Preparation | None = None
+        # The start and the weights of the last round that reached this site, from any coordinator.
+        self._round_started_at, self._round_weights_hash = -math.inf, b""
+        self._wakeup_at = self._requested_at = -math.inf
+        self._last_request: object = None
+        context.network.subscribe(WeightsKept, self._receive_keeper)
+        calls.add_request_listener(self._observe_request)
+
+    def find_coordinator(self) -> int | None:
+        """Return the acceptor with the lowest index, preferring those that advertise no fault."""
+        topology = self._context.topology
+        durable, known = topology.get_view().durable, topology.advertisements
+        return min(
+            (site for site, _ in self._replica.anchor.child_acceptors if site in durable),
+            key=lambda site: (known[site].is_unstable, bool(known[site].congested_neighbors), site),
+            default=None,
+        )
+
+    def poll(self, is_read_waiting: bool) -> None:
+        replica, state = self._replica, self._replica.state
+        needs_lease = replica.is_acceptor_site or is_read_waiting or state.lease is None
+        if not (needs_lease or state.confirmations or self._preparation):
+            return
+        if not replica.is_active or (coordinator := self.find_coordinator()) is None:
+            self._preparation = None
+            return
+        if needs_lease:
+            self._request_confirmation(coordinator)
+        if self._preparation is None and self._is_round_due(coordinator == self._context.site):
+            self._prepare_round()
+        if self._preparation is not None:
+            self._start_round(self._preparation)
+
+    def _request_confirmation(self, coordinator: int) -> None:
+        context, replica, now = self._context, self._replica, self._context.get_time()
+        remaining_s = get_remaining_lease_s(replica.state, replica.environment)
+        if remaining_s > timeouts.LEASE_RENEWAL_MARGIN_S:
+            return
+        target = coordinator, replica.anchor.rank[:2]
+        is_overdue = now - self._requested_at >= timeouts.CONFIRMATION_RESEND_INTERVAL_S
+        if is_overdue or target != self._last_request:
+            self._requested_at, self._last_request = now, target
+            request = ConfirmationRequest(context.holder.boot_id, now, is_urgent=not remaining_s)
+            context.network.send(coordinator, request)
+
+    def _is_round_due(self, is_coordinator: bool) -> bool:
+        context, state = self._context, self._replica.state
+        has_news = is_coordinator and state.anchor.rank > state.witnessed.rank
+        if has_news or any(item.request.is_urgent for item in state.confirmations.values()):
+            interval_s = get_round_interval_s(context)
+        elif state.confirmations:
+            interval_s = timeouts.IDLE_ROUND_INTERVAL_S
+        else:
+            return False
+        if state.rounds:
+            retry_s = timeouts.ROUND_RETRY_INTERVAL_S * 2 ** (len(state.rounds) - 1)
+            interval_s = max(interval_s, min(retry_s, timeouts.MAX_ROUND_RETRY_INTERVAL_S))
+        due_at, now = self._round_started_at + interval_s, context.get_time()
+        if now < due_at != self._wakeup_at:
+            self._wakeup_at = due_at
+            context.host.clock.call_later(due_at - now, context.request_poll)
+        return now >= due_at
+
+    def _prepare_round(self) -> None:
+        context, committed = self._context, self._replica.committed
+        record, sites = committed.anchor, set[int]()
+        if record.weights_hash != self._round_weights_hash and record != context.witnessed:
+            sites.update(site for site, _ in (*record.acceptors, *record.child_acceptors))
+            sites.update(record.next_holder[:1] if record.next_holder else ())
+            context.network.multicast(sites, KeepWeights(record))
+        deadline = context.get_time() + timeouts.WEIGHT_COPY_TIMEOUT_S
+        self._preparation = _Preparation(committed, deadline, frozenset(sites))
+
+    def _start_round(self, preparation: _Preparation) -> None:
+        context = self._context
+        possible_count = len(preparation.asked_sites & context.topology.get_view().durable)
+        has_copies = len(preparation.keepers) >= min(WEIGHT_COPY_COUNT, possible_count)
+        if has_copies or context.get_time() >= preparation.deadline:
+            self._preparation = None
+            self._replica.apply_input(StartWitnessRound(context.create_id(), preparation.committed))
+
+    def _receive_keeper(self, origin: int, message: WeightsKept) -> None:
+        preparation = self._preparation
+        if preparation is not None and preparation.committed.anchor.hash == message.record_hash:
+            preparation.keepers.add(origin)
+            self._start_round(preparation)
+
+    def _observe_request(self, caller: int, request: MemberRequest) -> None:
+        if isinstance(request, WitnessRequest):
+            self._round_started_at = self._context.get_time()
+            self._round_weights_hash = request.committed.anchor.weights_hash

@@ -1,0 +1,124 @@
+"""Which quorum the reachable sites lack, as far as their advertisements show."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from parallax_walk.engine.context import Context
+from parallax_walk.protocol import quorums
+from parallax_walk.protocol.candidate import get_blocking_count
+from parallax_walk.protocol.records import get_quorum_size
+from parallax_walk.protocol.replacement import needs_every_member
+from parallax_walk.protocol.state import ReplicaState
+from parallax_walk.status import PauseCause
+
+MAX_NAMED_SITE_COUNT = 10
+
+
+class Shortfall(NamedTuple):
+    """The walk needs `candidate_count` of `candidates`, and `member_count` more members in all."""
+
+    cause: PauseCause
+    reason: str
+    candidates: frozenset[int] = frozenset()
+    candidate_count: int = 0
+    member_count: int = 0
+
+
+def find_shortfall(context: Context, state: ReplicaState) -> Shortfall | None:
+    """Return None if the committee can certify records, and the members can witness them."""
+    return _Census(context, state).find_shortfall()
+
+
+def describe_needed_recovery(context: Context, event: str) -> str:
+    view = context.topology.get_view()
+    absent_count = len(view.members - view.reachable)
+    advice = f"start the {absent_count} absent sites if possible, and " * bool(absent_count)
+    return f"{event}, and a lost vote cannot be ruled out; {advice}run `parallax recover`"
+
+
+class _Census:
+    def __init__(self, context: Context, state: ReplicaState) -> None:
+        self._context, self._state = context, state
+        topology, view = context.topology, context.topology.get_view()
+        known = topology.advertisements
+        self._memberships = quorums.list_memberships(state.anchor, context.member_list)
+        self._writable = view.durable
+        if not view.has_majority:
+            # An empty site waits only for the majority.
+            self._writable |= {site for site in view.reachable if known[site].is_catching_up}
+        self._witnesses = topology.get_witnesses()
+        # The members that are not reachable, or cannot write.
+        self._absent = view.members - self._writable - self._witnesses
+
+    def find_shortfall(self) -> Shortfall | None:
+        topology, committee = self._context.topology, self._state.anchor.child_acceptors
+        quorum_size = get_quorum_size(len(committee))
+        writable = [voter for voter in committee if voter.site in self._writable]
+        continuous_count = sum(map(topology.is_present, writable))
+        missing_count = max(
+            quorum_size - len(writable), get_blocking_count(committee) - continuous_count
+        )
+        if self._state.awaits_replacement:
+            return self._find_replacement_shortfall()
+        witness_shortfall = self._find_witness_shortfall()
+        if missing_count <= 0:
+            return witness_shortfall
+        alternative = self._find_replacement_shortfall()
+        absent = topology.get_view().members.intersection(dict(committee)) - self._writable
+        if missing_count > len(absent) or (
+            witness_shortfall and witness_shortfall.cause is PauseCause.NEEDS_RECOVERY
+        ):
+            return alternative
+        # After a reboot of some acceptors, the absent ones have probably rebooted too.
+        is_preferred = (
+            continuous_count < len(writable) or alternative.candidate_count < missing_count
+        )
+        if is_preferred and alternative.cause is PauseCause.NO_EVIDENCE:
+            return alternative
+        reason = (
+            f"{continuous_count} of {len(committee)} acceptors are reachable and able to vote, "
+            f"and a quorum is {quorum_size}; otherwise {alternative.reason}"
+        )
+        member_count = witness_shortfall.candidate_count if witness_shortfall else 0
+        member_count -= len(self._absent & topology.get_view().reachable)
+        return Shortfall(PauseCause.NO_QUORUM, reason, absent, missing_count, max(0, member_count))
+
+    def _find_witness_shortfall(self) -> Shortfall | None:
+        sites, memberships = self._witnesses, self._memberships
+        if (
+            self._state.anchor.is_founding
+            or quorums.is_committee_always_fenced(memberships)
+            or quorums.has_witness_quorum(memberships[:1], sites)
+        ):
+            # Those that lost state are about to rejoin.
+            sites |= self._writable
+        if not (count := self._count_missing(quorums.get_witness_quorum_size, sites)):
+            return None
+        reason = f"a majority of members must store each save; {count} more must have their state"
+        return self._create_shortfall(PauseCause.NO_MAJORITY, reason, count)
+
+    def _find_replacement_shortfall(self) -> Shortfall:
+        if needs_every_member(self._state.anchor, self._memberships):
+            count = self._count_missing(lambda size: size, self._witnesses | self._writable)
+            reason = "every site must answer to replace the acceptors"
+        else:
+            count = self._count_missing(quorums.get_replacement_quorum_size, self._witnesses)
+            size = quorums.get_replacement_quorum_size(len(self._memberships[-1]))
+            reason = f"{size} sites that have their state must answer to replace the acceptors"
+        reason += f"; {count} more must answer" if count else ", and are being asked"
+        if count and self._state.anchor.is_founding:
+            reason += "; to start without them, run `parallax recover`"
+        return self._create_shortfall(PauseCause.NO_EVIDENCE, reason, count)
+
+    def _count_missing(self, get_size: Callable[[int], int], sites: frozenset[int]) -> int:
+        return max(0, *(get_size(len(item)) - len(item & sites) for item in self._memberships))
+
+    def _create_shortfall(self, cause: PauseCause, reason: str, count: int) -> Shortfall:
+        if count <= len(self._absent):
+            return Shortfall(cause, reason, self._absent if count else frozenset(), count)
+        lost_sites, event = sorted(self._writable - self._witnesses), "a required site was removed"
+        if len(lost_sites) > MAX_NAMED_SITE_COUNT:
+            event = f"{len(lost_sites)} sites lost state"
+        elif lost_sites:
+            event = f"{', '.join(map(self._context.get_site_id, lost_sites))} lost state"
+        return Shortfall(PauseCause.NEEDS_RECOVERY, describe_needed_recovery(self._context, event))

@@ -1,0 +1,1 @@
+"""Conversions of what earlier releases stored. They run when the data is opened."""

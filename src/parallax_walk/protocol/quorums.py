@@ -1,0 +1,75 @@
+"""The two quorums of members, and the lists of members in which they are counted.
+
+A witness quorum makes a record final, and a replacement quorum replaces a committee. A saved
+update is lost only if every member that two such quorums share is rolled back unnoticed.
+"""
+
+from collections.abc import Set
+from functools import lru_cache
+
+from parallax_walk.protocol.committees import get_committee_size
+from parallax_walk.protocol.records import MemberList, Record, get_quorum_size
+
+REPLACEMENT_PERCENT = 60
+# The fewest members that the two quorums share, in a consortium that has as many.
+MIN_SHARED_COUNT = 4
+
+
+def get_witness_quorum_size(member_count: int) -> int:
+    return get_quorum_size(member_count)
+
+
+def get_replacement_quorum_size(member_count: int) -> int:
+    share_count = -(-REPLACEMENT_PERCENT * member_count // 100)
+    overlap_count = member_count - get_witness_quorum_size(member_count) + MIN_SHARED_COUNT
+    return min(member_count, max(share_count, overlap_count))
+
+
+@lru_cache(16)
+def list_members(member_list: MemberList) -> frozenset[int]:
+    return frozenset(range(member_list.site_count)).difference(member_list.removed_sites)
+
+
+def list_memberships(record: Record, manifest_list: MemberList) -> list[frozenset[int]]:
+    """Return the members of each list of `record`. One without lists uses `manifest_list`."""
+    return [list_members(item) for item in record.memberships or (manifest_list,)]
+
+
+def count_fencing_lists(record: Record) -> int:
+    """Return how many lists of `record` must answer to show that its configuration is current.
+
+    The lists that the configuration appended itself need not. Added members start empty, so a new
+    list may have no quorum until they have rejoined.
+    """
+    lists, inherited = record.memberships, record.inherited_list
+    return 1 + (lists.index(inherited) if inherited in lists else 0)
+
+
+def has_witness_quorum(memberships: list[frozenset[int]], sites: Set[int]) -> bool:
+    return all(len(item & sites) >= get_witness_quorum_size(len(item)) for item in memberships)
+
+
+def has_replacement_quorum(memberships: list[frozenset[int]], sites: Set[int]) -> bool:
+    return all(len(item & sites) >= get_replacement_quorum_size(len(item)) for item in memberships)
+
+
+def is_committee_always_fenced(memberships: list[frozenset[int]]) -> bool:
+    """Return whether the members outside any replacement quorum are too few to certify a record."""
+    absent_count = sum(len(item) - get_replacement_quorum_size(len(item)) for item in memberships)
+    return absent_count < get_quorum_size(get_committee_size(min(map(len, memberships))))
+
+
+def plan_memberships(
+    parent: Record, witnessed: Record, manifest_list: MemberList, witness_sites: Set[int]
+) -> tuple[MemberList, ...]:
+    """Return the lists for a child of `parent`, which descends from `witnessed`.
+
+    A new list is appended, so both quorums are needed in the old and the new one. The old lists end
+    once a record with the new one is witnessed, and `witness_sites` are a quorum of it alone.
+    """
+    lists = parent.memberships
+    if witnessed.memberships[-1:] == lists[-1:] and has_witness_quorum(
+        list_memberships(parent, manifest_list)[-1:], witness_sites
+    ):
+        lists = lists[-1:]
+    return lists if lists[-1:] == (manifest_list,) else (*lists, manifest_list)
