@@ -12,8 +12,8 @@ from parallax_walk.overlay.tls import LinkRefusedError
 HANDSHAKE_VERSION = 1
 # The version of the messages between sites. Relays pass messages on unchanged, so it cannot differ
 # from link to link.
-WIRE_VERSION = 4
-_LAST_RELEASES_BY_WIRE_VERSION = {1: "0.2.0", 2: "0.3.0", 3: "0.4.0"}
+WIRE_VERSION = 5
+_LAST_RELEASES_BY_WIRE_VERSION = {1: "0.2.0", 2: "0.3.0", 3: "0.4.0", 4: "0.5.0"}
 
 
 class LinkHello(msgspec.Struct, frozen=True, tag="hello"):

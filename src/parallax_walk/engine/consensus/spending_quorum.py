@@ -15,6 +15,7 @@ from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import TermId, get_term_id
 from parallax_walk.protocol.records import Voter
+from parallax_walk.protocol.state import get_remaining_lease_s
 from parallax_walk.storage.layout import get_spending_key
 
 RETRY_INTERVAL_S = 0.5
@@ -84,7 +85,9 @@ class SpendingQuorum:
 
     def _send_replies(self) -> None:
         replica, writer = self._replica, self._replica.writer
-        is_voter = replica.is_active and replica.environment.has_lease
+        is_voter = (
+            replica.is_active and get_remaining_lease_s(replica.state, replica.environment) > 0
+        )
         voter_id = replica.state.identity.voter_id if is_voter else None
         open_term = get_term_id(replica.state.acceptor.chain.tail)
         for site, request in list(self._pending_requests.items()):

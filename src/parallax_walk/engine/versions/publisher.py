@@ -88,6 +88,8 @@ class Publisher:
         rollback = self._context.manifest.rollback
         if rollback is None or rollback.serial <= parent.rollback_serial:
             return None
+        if not self._replica.may_publish(parent):
+            return None
         return (
             rollback if rollback.is_import or self.archive.is_available(rollback.version) else None
         )
@@ -113,7 +115,7 @@ class Publisher:
             if self._weights.has_snapshot(parent.staged.weights_hash):
                 reports = self.evaluations.get_decisive_reports(parent, spread_s)
                 min_age_s = min(spread_s + self.archive.get_stagger_s(), interval_s / 2)
-                if reports is None or age_s < min_age_s:
+                if reports is None or age_s < min_age_s or not self._replica.may_publish(parent):
                     return fields
                 review, published = judge_version(
                     manifest,

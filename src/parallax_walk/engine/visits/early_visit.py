@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from parallax_walk.engine.visits.early_update import EarlyUpdate
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.forks import is_ancestor
 from parallax_walk.protocol.records import Record
 
 
@@ -39,6 +40,8 @@ class EarlyVisit:
         return (
             ancestor.generation != tail.generation
             or ancestor.rollback_serial != tail.rollback_serial
+            # A replacement of the committee can abandon a certified record.
+            or (ancestor.configuration != tail.configuration and not is_ancestor(ancestor, tail))
             or not (self.is_ancestor_committed or self._is_descendant(tail))
         )
 

@@ -93,7 +93,7 @@ class RecordBuilder:
         # A committee consists of members of the manifest that its record names.
         is_manifest_current = serial == context.manifest.serial
         if is_manifest_current:
-            changes["removed_site_count"] = count_removed_sites(context)
+            changes["memberships"] = context.plan_memberships(parent)
         return create_child(
             parent,
             kind,
@@ -130,6 +130,8 @@ class RecordBuilder:
         return self.needs_other_acceptors(chain)
 
     def needs_other_acceptors(self, chain: Chain) -> bool:
+        if self._context.plan_memberships(chain.tail) != chain.tail.memberships:
+            return True
         walk = decode_walk_state(chain.entries[-1].walk_state)
         return self._choose_acceptors(chain, walk) is not None
 
@@ -170,10 +172,6 @@ class RecordBuilder:
             topology.get_view(), usable, walk.route, placement, slot_count, parent.hash
         )
         return None if sites is None else create_next_committee(context, sites, parent)
-
-
-def count_removed_sites(context: Context) -> int:
-    return len(context.manifest.sites) - len(context.topology.static_view.members)
 
 
 def create_committee(context: Context, sites: Iterable[int], parent: Record) -> Committee:
