@@ -27,14 +27,3 @@ def test_link_to_an_original_key_shows_the_push(tmp_path, reachable, expected_se
         manifest = append_public_key(manifest, f"s{index}", bytes([index]) * 32)
     site = create_site(authority.sign_successor(manifest), manifest.genesis, reachable)
     assert _get_pushed_serial(site) == expected_serial
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no running site has evidence of the push"
-)
-def test_new_key_delivers_a_pushed_manifest_while_every_updated_site_is_down(tmp_path):
-    authority = create_consortium(tmp_path, site_count=7)
-    current = authority.load_manifest()
-    manifest = authority.sign_successor(append_public_key(current, "s3", bytes(32)))
-    anchor = current.genesis.replace_fields(slot=49, manifest_serial=current.serial)
-    assert _get_pushed_serial(create_site(manifest, anchor, {3})) == manifest.serial

@@ -1,13 +1,18 @@
 """A site whose manifest admits no link with the others still gets the newer one."""
 
 import random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.admin.changes import append_public_key, update_site
 from parallax_walk.config.manifest import Link
+from parallax_walk.overlay.link_messages import create_hello
+from parallax_walk.overlay.manifest_exchange import is_offer_acceptable
 from parallax_walk.testbed.link_network import Network
 from parallax_walk.waiting import wait_until
+from tests.admin.consortia import create_consortium
 from tests.overlay.test_links import create_refused_manifest
 
 SIGNED_MANIFEST = random.Random(0).randbytes(300_000)
@@ -87,3 +92,25 @@ def test_unknown_site_or_key_delivers_only_a_pushed_manifest(tmp_path, fields, i
         assert bool(member.received_manifests) == is_pushed
 
     network.run_scenario(scenario)
+
+
+@pytest.mark.parametrize(
+    ("edit_manifest", "is_expected"),
+    [
+        (lambda manifest: manifest, True),
+        (lambda manifest: append_public_key(manifest, "s4", b"4" * 32), False),
+        (lambda manifest: update_site(manifest, "s4", address="127.0.0.1:1"), False),
+        (lambda manifest: replace(manifest, links=manifest.links[1:]), False),
+        (lambda manifest: replace(manifest, generation=1), False),
+    ],
+)
+def test_new_key_without_evidence_of_a_push_delivers_only_its_own_replacement(
+    tmp_path, edit_manifest, is_expected
+):
+    authority = create_consortium(tmp_path, site_count=7)
+    current = authority.load_manifest()
+    offer = authority.sign_successor(edit_manifest(append_public_key(current, "s3", bytes(32))))
+    hello = replace(create_hello(current.genesis.hash), manifest_serial=offer.serial)
+    identity = SimpleNamespace(site_id="s3", public_key=bytes(32))
+    signed_offer = authority.read_signed_manifest()
+    assert is_offer_acceptable(identity, hello, current, signed_offer) == is_expected

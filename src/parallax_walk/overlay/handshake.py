@@ -145,7 +145,8 @@ class Handshake(ConnectionHandler):
         exchange = self._owner.manifest_exchange
         if exchange is None or self._refusal is None or not self._has_hello:
             return super().handle_frame(frame)
-        exchange.install_manifest(frame)
+        if is_offer_acceptable(self.identity, self.peer_hello, self._owner.manifest, frame):
+            exchange.install_manifest(frame)
         raise self._refusal
 
     def handle_close(self, error: ParallaxError) -> None:
@@ -170,7 +171,7 @@ class Handshake(ConnectionHandler):
         if exchange is None or self.peer_hello.is_probe or peer_serial == manifest.serial:
             return False
         if peer_serial > manifest.serial:
-            return is_offer_acceptable(self.identity, self.peer_hello, manifest)
+            return True
         return exchange.send_manifest(self.connection, self.identity, manifest)
 
     def _start_timer(self, stage: str, timeout_s: float) -> asyncio.TimerHandle:

@@ -9,6 +9,8 @@ import time
 from collections.abc import Callable
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.signed_manifest import decode_unverified_manifest
+from parallax_walk.errors import ConfigurationError
 from parallax_walk.overlay.connection import Connection
 from parallax_walk.overlay.framing import CONTROL_PRIORITY, MAX_FRAGMENT_SIZE, encode_fragment
 from parallax_walk.overlay.link_messages import LinkHello
@@ -52,12 +54,34 @@ class ManifestExchange:
         return True
 
 
-def is_offer_acceptable(identity: PeerIdentity, hello: LinkHello, manifest: Manifest) -> bool:
+def is_offer_acceptable(
+    identity: PeerIdentity, hello: LinkHello, manifest: Manifest, signed_offer: bytes
+) -> bool:
     """A site or key that `manifest` lacks may have started with a file that `push` would refuse."""
-    return hello.pushed_serial >= hello.manifest_serial or any(
+    if hello.pushed_serial >= hello.manifest_serial or any(
         site.site_id == identity.site_id and identity.public_key in site.public_keys
         for site in manifest.sites
-    )
+    ):
+        return True
+    try:
+        return keeps_other_members(
+            manifest, decode_unverified_manifest(signed_offer), identity.site_id
+        )
+    except ConfigurationError:
+        return False
+
+
+def keeps_other_members(current: Manifest, offer: Manifest, site_id: str) -> bool:
+    """Return whether `offer` changes nothing that `push` checks, except the key of `site_id`."""
+
+    def list_checked_fields(manifest: Manifest) -> list[object]:
+        sites = [
+            site.removed if site.site_id == site_id else (site, manifest.is_admitted(site))
+            for site in manifest.sites
+        ]
+        return [sites, manifest.links, manifest.generation, manifest.recovery, manifest.rollback]
+
+    return list_checked_fields(current) == list_checked_fields(offer)
 
 
 def _send_fragments(connection: Connection, data: memoryview, interval_s: float) -> None:
