@@ -68,18 +68,21 @@ def order_rollback(
 
 def pin_evaluation_texts(
     sources: Annotated[
-        list[Path] | None, typer.Argument(help="Files in a format of `parallax data prepare`.")
+        list[Path] | None,
+        typer.Argument(help="Public texts in JSON Lines, JSON, CSV or TSV."),
     ] = None,
-    text_column: Annotated[str | None, typer.Option(help="The column with the text.")] = None,
+    text_column: Annotated[str, typer.Option(help="The column with the text.")] = "text",
     clears: Annotated[bool, typer.Option("--clear", help="Use the held-out notes again.")] = False,
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
     """Evaluate versions on these texts. Every site receives them, so they must not be notes."""
-    from parallax_walk.admin.versions import pin_texts
+    from msgspec.structs import replace
+
+    from parallax_walk.admin.evaluation_texts import read_evaluation_texts
 
     if clears == bool(sources):
         raise ConfigurationError("pass either files or --clear")
     authority = open_authority(authority_directory)
-    manifest = pin_texts(authority.load_manifest(), sources or [], text_column)
-    sign_change(authority, manifest, as_json)
+    texts = read_evaluation_texts(sources or [], text_column)
+    sign_change(authority, replace(authority.load_manifest(), evaluation_texts=texts), as_json)
