@@ -1,13 +1,32 @@
-"""A thread pool for a process that can reach its limit of threads."""
+"""Threads for calls that can hang, and for a process that can reach its limit of threads."""
 
 import asyncio
 import logging
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
+
+Result = TypeVar("Result")
 
 logger = logging.getLogger(__name__)
 
 THREAD_RETRY_INTERVAL_S = 1.0
 THREAD_LIMIT_MESSAGE = "cannot start a thread; check TasksMax, ulimit -u and the memory limit"
+
+
+def call_with_timeout(function: Callable[[], Result], timeout_s: float) -> Result:
+    """Raise TimeoutError after `timeout_s`, and leave `function` running in a daemon thread."""
+    future: Future[Result] = Future()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return future.result(timeout_s)
 
 
 class RetryingExecutor(ThreadPoolExecutor):

@@ -29,6 +29,7 @@ ORDINARY_OPERATIONS = [
     "touch state/*",
     "mv state moved && mv moved state",
 ]
+METADATA_COMMANDS = ("tar --atime-preserve", "cp -al", "chmod", "chown", "touch")
 RESTORES = [
     "rm -r state && cp -a backup state",
     "rm -r state/* && cp -r backup/. state",
@@ -187,26 +188,23 @@ def test_other_mount_point_is_no_restore(state):
     [
         ("true", Continuity.CONTINUOUS),
         ("rm -r run", Continuity.REBOOTED),
-        pytest.param(
-            "rm -r run && touch state/*",
-            Continuity.REBOOTED,
-            marks=pytest.mark.xfail(strict=True, reason="cp -r in place leaves the same times"),
-        ),
-        pytest.param(
-            "rm -r run && cp -a state copy && cp -a copy/. state",
-            Continuity.RESTORED,
-            marks=pytest.mark.xfail(strict=True, reason="chown -R leaves the same times"),
-        ),
         *(
             (f"rm -r run && {command}", Continuity.REBOOTED)
             for command in ORDINARY_OPERATIONS
-            if not command.startswith("touch")
+            if not command.startswith(METADATA_COMMANDS)
+        ),
+        # These leave the same times as an overwrite in place.
+        *(
+            (f"rm -r run && {command}", Continuity.RESTORED)
+            for command in ORDINARY_OPERATIONS
+            if command.startswith(METADATA_COMMANDS)
         ),
         *(
             (f"rm -r run && cp -a state copy && {command}", Continuity.RESTORED)
             for command in (
                 "rm state/weights/old && cp -a copy/. state",
                 "touch state/weights/new && cp -a copy/. state",
+                "cp -a copy/. state",
                 "cp -r copy/. state",
                 "rm -r state && cp -a copy state",
             )

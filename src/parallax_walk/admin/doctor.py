@@ -37,9 +37,9 @@ from parallax_walk.config.manifest_lineage import (
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import decode_unverified_manifest, verify_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError
-from parallax_walk.node.asyncio_host import list_last_run_paths
 from parallax_walk.node.certificate_monitor import NEW_KEY_FIX, RENEWAL_FIX, CertificateMonitor
 from parallax_walk.node.consent import Consent, load_enrolment
+from parallax_walk.node.last_run_copies import list_last_run_paths
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
 from parallax_walk.overlay.probe import ProbeResult, probe_neighbor

@@ -15,12 +15,11 @@ from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.engine.events import Event
 from parallax_walk.errors import ParallaxError
 from parallax_walk.node.evaluator import WorkerEvaluator
+from parallax_walk.node.last_run_copies import list_last_run_paths
 from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.protocol.verification import verify_ed25519
-from parallax_walk.storage.continuity import get_runtime_directory
-from parallax_walk.storage.last_run import get_last_run_name
 from parallax_walk.storage.layout import PENDING_RESTORE_KEY, RestoreEvidence
 from parallax_walk.storage.marker_files import MARKER_NAME
 from parallax_walk.storage.state_directory import DATABASE_NAME, StateDirectory
@@ -36,11 +35,6 @@ T = TypeVar("T")
 
 COMPUTE_THREAD_COUNT = 3
 LOG_LEVELS = {"info": logging.INFO, "warning": logging.WARNING, "error": logging.ERROR}
-
-
-def list_last_run_paths(config: NodeConfig, genesis_hash: bytes) -> list[Path]:
-    name = get_last_run_name(genesis_hash, config.site_id)
-    return [Path(config.notes.privacy_budget_file).with_name(name), get_runtime_directory() / name]
 
 
 def open_store(config: NodeConfig, signed_manifest: bytes) -> StateDirectory:

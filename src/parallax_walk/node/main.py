@@ -22,6 +22,7 @@ from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.consent import Consent, record_enrolment, store_enrolment
 from parallax_walk.node.enrolment_backup import EnrolmentBackup
 from parallax_walk.node.evaluator import WorkerEvaluator
+from parallax_walk.node.last_run_copies import update_last_run_copies
 from parallax_walk.node.logs import configure_logging
 from parallax_walk.node.removal_monitor import RemovalMonitor
 from parallax_walk.node.trainer import WorkerTrainer
@@ -109,6 +110,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         host.evaluator = WorkerEvaluator(api.inference, host.clock, consent, backup)
         host.worker_clients += [trainer_client, api.inference]
         site.start()
+        stack.enter_context(update_last_run_copies(config, manifest.genesis.hash))
         EnrolmentBackup(consent, site, partial(store_enrolment, config)).start()
         for service in (host.trainer, host.links, api.inference, api):
             stack.push_async_callback(service.close)

@@ -1,10 +1,8 @@
 """Sends the client's HTTP requests, and fails over between sites."""
 
 import os
-import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import Future
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -13,7 +11,7 @@ import msgspec
 import urllib3
 
 from parallax_walk.errors import ConfigurationError, ParallaxError, ReadRefusedError
-from parallax_walk.threads import THREAD_LIMIT_MESSAGE
+from parallax_walk.threads import THREAD_LIMIT_MESSAGE, call_with_timeout
 
 Result = TypeVar("Result")
 
@@ -66,20 +64,10 @@ class _DeadlineError(urllib3.exceptions.TimeoutError):
 
 def _call_with_timeout(function: Callable[[], Result], timeout_s: float) -> Result:
     """A socket's timeout restarts with every received segment, so it is no deadline."""
-    future: Future[Result] = Future()
-
-    def run_function() -> None:
-        try:
-            future.set_result(function())
-        except Exception as error:
-            future.set_exception(error)
-
     try:
-        threading.Thread(target=run_function, daemon=True).start()
+        return call_with_timeout(function, timeout_s)
     except RuntimeError as error:
         raise ParallaxError(f"the client's process {THREAD_LIMIT_MESSAGE} ({error})") from None
-    try:
-        return future.result(timeout_s)
     except TimeoutError:
         raise _DeadlineError from None
 

@@ -98,7 +98,7 @@ class ContinuityMarkers:
             is_original = self._files.check_unmarked(write_count)
         else:
             is_original = is_counted or self._files.check_0_3_0(run.fingerprint)
-        has_later_run = self._last_run_files.has_later_run(run.run_number, run.run_id)
+        has_later_run = self._last_run_files.has_later_run(run.run_number, run.run_id, write_count)
         if has_later_write or has_later_run or not is_original:
             # The result must not change if this process stops before it has acted on it.
             self._files.delete_files()

@@ -9,44 +9,77 @@ import os
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import compute_hash
 from parallax_walk.storage.files import write_file
+from parallax_walk.threads import call_with_timeout
 
 logger = logging.getLogger(__name__)
 
 LAST_RUN_PREFIX = "last-run."
+READ_TIMEOUT_S = 5.0
 
 
 def get_last_run_name(genesis_hash: bytes, site_id: str) -> str:
     return LAST_RUN_PREFIX + compute_hash(genesis_hash + site_id.encode())[:8].hex()
 
 
+def is_readable(path: Path) -> bool:
+    """Return whether the directory of `path` answers a read in time, with or without that file."""
+
+    def read_file() -> bool:
+        with suppress(FileNotFoundError):
+            path.read_bytes()
+        return path.parent.is_dir()
+
+    try:
+        return call_with_timeout(read_file, READ_TIMEOUT_S)
+    except OSError:
+        return False
+
+
+class LastRun(NamedTuple):
+    run_number: int
+    run_id: bytes
+    write_count: int = 0
+
+
+def read_last_run(path: Path) -> LastRun:
+    return msgspec.json.decode(path.read_bytes(), type=LastRun)
+
+
 class LastRunFiles:
-    """Each file holds a run's number and id. It may lag the database, but never lead it."""
+    """Each file holds a `LastRun`. It may lag the database, but never lead it."""
 
     def __init__(self, paths: Sequence[Path]) -> None:
         self.paths = [path.absolute() for path in paths]
-        self._runs: dict[Path, tuple[int, bytes]] = {}
+        self._runs: dict[Path, LastRun] = {}
         for path in self.paths:
             with suppress(FileNotFoundError, NotADirectoryError):
                 self._load_run(path)
 
     def load_previous_files(self, paths: Iterable[bytes]) -> None:
         """Also read, and later update, those `paths` of the last run that are still accessible."""
-        for path in paths:
+        for path in {Path(os.fsdecode(path)) for path in paths} - set(self.paths):
             with suppress(OSError):
-                self._load_run(Path(os.fsdecode(path)))
+                if is_readable(path):
+                    self._load_run(path)
 
-    def has_later_run(self, run_number: int, run_id: bytes) -> bool:
-        runs = self._runs.values()
-        return any(run[0] >= run_number and run != (run_number, run_id) for run in runs)
+    def has_later_run(self, run_number: int, run_id: bytes, write_count: int) -> bool:
+        """Return whether a file shows a later run, or a later write of the same run."""
+        return any(
+            run.write_count > write_count
+            if (run.run_number, run.run_id) == (run_number, run_id)
+            else run.run_number >= run_number
+            for run in self._runs.values()
+        )
 
     def get_max_run_number(self) -> int:
-        return max((run_number for run_number, _ in self._runs.values()), default=0)
+        return max((run.run_number for run in self._runs.values()), default=0)
 
     def record_run(self, run_number: int, run_id: bytes, is_original: bool) -> bool:
         """Return whether all of `paths` were written.
@@ -75,4 +108,4 @@ class LastRunFiles:
 
     def _load_run(self, path: Path) -> None:
         with suppress(msgspec.DecodeError):
-            self._runs[path] = msgspec.json.decode(path.read_bytes(), type=tuple[int, bytes])
+            self._runs[path] = read_last_run(path)

@@ -57,17 +57,14 @@ class MarkerFiles:
         return self._marker_path.exists() and fingerprint == self._get_fingerprint(counts[0])
 
     def check_0_3_0(self, fingerprint: list[int] | None) -> bool:
-        """Check the fingerprint of release 0.3.0, which had only the first file."""
+        """Check the fingerprint of release 0.3.0, which had only the first file.
+
+        A new owner, mode or access time changes `st_ctime` as an overwrite does, and fails too.
+        """
         with suppress(FileNotFoundError):
             marker, count = self._marker_path.stat(), self._count_path.stat()
-            marker_inode, changed_at, count_inode = fingerprint or (0, 0, 0)
-            if (marker.st_ino, count.st_ino) != (marker_inode, count_inode):
-                return False
-            if marker.st_ctime_ns == changed_at and count.st_mtime_ns == count.st_ctime_ns:
-                return True
-            # A new owner, mode or access time changes `st_ctime` just as an overwrite does.
-            is_same_marker = 0 < get_birth_time_ns(self._marker_path) <= changed_at
-            return is_same_marker and marker.st_mtime_ns <= changed_at and not self._is_backdated()
+            is_unchanged = fingerprint == [marker.st_ino, marker.st_ctime_ns, count.st_ino]
+            return is_unchanged and count.st_mtime_ns == count.st_ctime_ns
         return False
 
     def check_unmarked(self, write_count: int) -> bool:

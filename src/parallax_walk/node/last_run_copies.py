@@ -1,0 +1,69 @@
+"""Keeps a `last-run.*` file beside each of `notes.privacy_budget_copies`.
+
+Such a file is on another disk, so it reveals a restored image of this machine. The node runs
+without a copy that is unavailable.
+"""
+
+import os
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+
+from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.storage.continuity import get_runtime_directory
+from parallax_walk.storage.files import write_file
+from parallax_walk.storage.last_run import (
+    READ_TIMEOUT_S,
+    get_last_run_name,
+    is_readable,
+    read_last_run,
+)
+from parallax_walk.storage.state_directory import WRITE_COUNT_NAME
+
+UPDATE_INTERVAL_S = 1.0
+
+
+def list_last_run_paths(config: NodeConfig, genesis_hash: bytes) -> list[Path]:
+    path, copy_paths = _get_paths(config, genesis_hash)
+    usable = [item for item in copy_paths if is_readable(item) and os.access(item.parent, os.W_OK)]
+    return [path, get_runtime_directory() / path.name, *usable]
+
+
+@contextmanager
+def update_last_run_copies(config: NodeConfig, genesis_hash: bytes) -> Iterator[None]:
+    """Copy the database's count of writes every UPDATE_INTERVAL_S, and on exit."""
+    path, copy_paths = _get_paths(config, genesis_hash)
+    count_path = Path(config.state_directory, WRITE_COUNT_NAME)
+    stop_requested = threading.Event()
+
+    def update_copy(copy_path: Path) -> None:
+        copied_run, is_stopped = None, False
+        while not is_stopped:
+            is_stopped = stop_requested.wait(UPDATE_INTERVAL_S)
+            with suppress(OSError, msgspec.DecodeError):
+                run = read_last_run(path)
+                run = run._replace(write_count=int.from_bytes(count_path.read_bytes()[:8]))
+                if run != copied_run and copy_path.parent.is_dir():
+                    write_file(copy_path, msgspec.json.encode(run), mode=0o600)
+                    copied_run = run
+
+    threads = [threading.Thread(target=update_copy, args=[p], daemon=True) for p in copy_paths]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        stop_requested.set()
+        for thread in threads:
+            thread.join(READ_TIMEOUT_S)
+
+
+def _get_paths(config: NodeConfig, genesis_hash: bytes) -> tuple[Path, list[Path]]:
+    """Return the file beside `notes.privacy_budget_file`, and its copies."""
+    name = get_last_run_name(genesis_hash, config.site_id)
+    path = Path(config.notes.privacy_budget_file).with_name(name)
+    copy_paths = {Path(item).with_name(name) for item in config.notes.privacy_budget_copies}
+    return path, sorted(copy_paths - {path})
