@@ -10,7 +10,7 @@ sites and no privacy, in three alternating runs on 32 cores of an AMD EPYC virtu
 | 7fb7e47 | 85.0%, 79.2%, 83.3% | 41, 60, 47 | 211, 234, 235 |
 
 The overhead is 1 to 8 ms higher in each pair, which is less than the spread between runs; other tenants
-disturbed the second pair. A bisection traced the CPU time to the [fix of seeded answers](seeded-answer-changed-under-load.md),
+disturbed the second pair. A bisection traced the CPU time to the [fix of seeded answers](bugs/seeded-answer-changed-under-load.md),
 under which the publication check drew its 16 seeded samples one at a time. They share a batch again.
 
 The quorum for each privacy cost and the labels in file names were measured in the same way, on that scenario with

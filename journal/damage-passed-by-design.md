@@ -48,7 +48,7 @@ their distance, which is an empirical bound.
   held-out patients also served it in 50 of 50 runs; the other rows served it in none.
 - Counting every version above half of the limit as a failed check stopped a healthy, oscillating walk from publishing for good.
 
-The clips and figures above were later replaced: see [the narrow clip](narrow-clip-hid-damage.md). Running the tests over many seeds also showed
-[needless spending](noise-spent-training-budget.md) and [a rate at its limit](thirty-day-test-passed-by-seed.md).
+The clips and figures above were later replaced: see [the narrow clip](bugs/narrow-clip-hid-damage.md). Running the tests over many seeds also showed
+[needless spending](bugs/noise-spent-training-budget.md) and [a rate at its limit](bugs/thirty-day-test-passed-by-seed.md).
 
 Tests: `tests/evaluation/test_verdict_rates.py`.

@@ -75,7 +75,7 @@ cost exceeds the overflow's largest log likelihood ratio takes about 1 ms for a 
   the backup regains that part of its held-out budget. This was
   [closed later](budget-copies.md#a-restore-of-the-whole-machine).
 - A result that was computed before a removal is still delivered. One that waits for the token is
-  [now dropped](early-result-after-removal.md).
+  [now dropped](bugs/early-result-after-removal.md).
 
 ## The second audit
 
@@ -124,11 +124,11 @@ API route; its timing was not measured.
   both budgets, or score the model on what it was trained on.
 - **Moving a patient's only note is a merge,** although it may correct a misfiling. The export does not
   tell them apart, and the merge is the side that weakens no guarantee. A removal
-  [now asks](removal-after-a-merge-by-one-note.md).
+  [now asks](bugs/removal-after-a-merge-by-one-note.md).
 - **Reused identifiers without patients are missed** if the notes share most of their words, or if only
-  one note arrives. This was [fixed later](answers-shared-between-sources.md).
+  one note arrives. This was [fixed later](bugs/answers-shared-between-sources.md).
 - **Subjects that name one patient by `id` in some documents and by `identifier` in others** are two units,
-  unless `--patient-system` selects the identifier for both. The run [now asks](identifier-counts-as-two.md).
+  unless `--patient-system` selects the identifier for both. The run [now asks](bugs/identifier-counts-as-two.md).
 - **A top-level `weight` or `system` of an example** is asked about once, and then ignored. In a
   hospital's table these names usually mean something else.
 
@@ -158,10 +158,10 @@ Left as it is:
 
 - **A site does not wait for an absent member that may know of a release.** A restored disk image looks
   like a reboot, so every reboot would wait for every neighbor. A reserve does not help, because the
-  unknown cost has no bound. A [quorum now stores each cost](restored-site-passed-epsilon.md) before its release.
+  unknown cost has no bound. A [quorum now stores each cost](bugs/restored-site-passed-epsilon.md) before its release.
 - **The table of spending only grows,** by 30 bytes for each process and split that spent anything. It
   is sent on each new link: 1.9 MB once each of 600 sites has had 52 processes that spent in both splits. At 470
   it passed the limit of a frame and was dropped, so it is sent in parts. Its entries have
-  [since grown](assumed-costs-destroyed-budget.md).
+  [since grown](bugs/assumed-costs-destroyed-budget.md).
 - **Later releases under a higher `epsilon` can offset a lost one,** if the only member that knows of it
-  returns just as the site restarts. This was [fixed later](restored-site-passed-epsilon.md).
+  returns just as the site restarts. This was [fixed later](bugs/restored-site-passed-epsilon.md).

@@ -91,7 +91,7 @@ Fuzzing (60 seeds) shows three effects of a member that lies, which the fault mo
 
 - A ballot number of 2^64 - 1 blocks regeneration in its term. Any fixed limit has the same edge.
 - A forged advertisement with its owner's current sequence is not corrected, so the owner can miss
-  its turns until it advertises again. This was [fixed later](advertisements-of-equal-sequence.md).
+  its turns until it advertises again. This was [fixed later](bugs/advertisements-of-equal-sequence.md).
 - The last row of a ledger batch is not verified, so a forged one is stored until an audit reports
   it. Verifying needs a certified descendant, which scattered rows may lack. For this reason the
   fuzz test requires of forged rows only that the walk continues and the ledger's end stays valid.
@@ -439,7 +439,7 @@ without privacy, so never under `auto`. An episode that affects every site does 
 
 On 24 machines, ae5f140 passed the four [cases](../docs/verification.md#restores-on-separate-machines), and
 37f5a83 passed the blackout again with a lookahead of 4 and 930 saves. The walk then resumed with two sites off,
-which it [no longer does](blackout-resumed-past-absent-member.md). Mutation of `protocol/` at ae5f140 left 69
+which it [no longer does](bugs/blackout-resumed-past-absent-member.md). Mutation of `protocol/` at ae5f140 left 69
 of 3,148 mutants, of which 25 are in code that `tests/protocol` does not enter. Read independently, none changes
 a safety rule.
 

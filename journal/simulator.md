@@ -312,7 +312,7 @@ The next sweeps ran on commits that lead to 0.5.0. About 500 of the first row's 
 | `ed32df8` | 1,009 | 2: seeds 46042409 and 46042228, both since fixed | 3 | 2 |
 | `d18595a` | 1,172 | 0 | 4 | 1 |
 
-The last column counts [recoveries from older weights](weights-copied-after-the-database.md), which the checker then allowed.
+The last column counts [recoveries from older weights](bugs/weights-copied-after-the-database.md), which the checker then allowed.
 
 Without that allowance, 5,000 schedules from seed 46,224,000 at `4824bf5`, `b2d0733` and `931b3bf` had no failure, and 23 were exempt.
 Of over 17,000 from 46,284,000, on the commits before `9b32c63`, seed 46296664 failed, which `3244b5e` fixed.

@@ -1,6 +1,6 @@
 """Selects the grid of an update so that no weight of its parent is rounded.
 
-See journal/import-erased-by-rounding.md.
+See journal/bugs/import-erased-by-rounding.md.
 """
 
 from typing import NamedTuple

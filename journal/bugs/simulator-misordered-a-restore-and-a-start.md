@@ -7,7 +7,7 @@ new processes as acceptors, and they chose slot 5. After a power loss, six sites
 predate it, and the seventh had not yet stored it. The walk resumed as after a blackout, and chose another slot 5.
 
 **Cause.** No disk had the record, or any sign of the second restore, so this is the
-[case that cannot be recognized](../docs/protocol.md#what-cannot-be-recognized). The exemption compared the times of a
+[case that cannot be recognized](../../docs/protocol.md#what-cannot-be-recognized). The exemption compared the times of a
 site's last restore and of its voter's start, and took equal times to mean that the restore came later. It therefore counted the
 seventh site's first restore as evidence of a lost vote, although its voter id did not exist then.
 

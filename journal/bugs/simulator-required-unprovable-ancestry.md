@@ -6,7 +6,7 @@
 record lists, from every disk. In the others, "no update in 60 s": with a retention of 8 slots, restored sites reported that no site has
 the rows to show that the walk continues their own, while the others asked for `recover`.
 
-**Cause.** The engine did what the [runbook](../docs/recovery.md#two-histories) says. Rows below such a gap may be of an abandoned
+**Cause.** The engine did what the [runbook](../../docs/recovery.md#two-histories) says. Rows below such a gap may be of an abandoned
 history, so no site passes them on, and a site adopts no certificate that is not shown to extend its own. The final checks predated
 both rules.
 

@@ -10,7 +10,7 @@
 - **Failed attempt:** At first such a key kept the guarantee for up to 32 keys. Keys between two requests are not
   counted, so 33 keys often looked like 32, and one still starved.
 - **Not built:** Holding or admitting every key's first request. With 500 keys and 3 answers a second, a request
-  would take 167 s, and [clients would time out](overload.md) after their work had started. A key that waits for its
+  would take 167 s, and [clients would time out](../overload.md) after their work had started. A key that waits for its
   turn therefore still gets 503 at once.
 - **Cost:** For 10 s after a queued key gives up, batches can be a quarter smaller. The wait of one round starts
   when a key's answer ends, so shares differ where that answer takes most of a round. In 10 simulated rounds the least

@@ -4,7 +4,7 @@
 called that pause false.
 
 **Cause.** A site had been added and removed since the newest certificate. It may hold a newer save, so
-[the rule](../docs/protocol.md#resumption) requires the pause. The checker knew only the members of the certificate's manifest.
+[the rule](../../docs/protocol.md#resumption) requires the pause. The checker knew only the members of the certificate's manifest.
 
 **Fix.** The checker also counts removed sites that a later manifest listed as members. The engine is unchanged.
 
