@@ -27,17 +27,30 @@ class RestoresSize(NamedTuple):
     is_first_start: int = 0
 
 
+class WitnessesSize(NamedTuple):
+    member_count: int = 3
+    witness_count: int = 2
+    answer_count: int = 2
+    record_count: int = 3
+    ballot_count: int = 1
+    wipe_count: int = 0
+    rollback_count: int = 0
+    change_count: int = 0
+    changed_count: int = 2
+
+
 class VersionsSize(NamedTuple):
     step_count: int = 8
     checkpoint_count: int = 2
     order_count: int = 2
 
 
-ModelSize = TokenProtocolSize | RestoresSize | VersionsSize
+ModelSize = TokenProtocolSize | RestoresSize | WitnessesSize | VersionsSize
 # The header of each model describes its parameters.
 MODEL_NAMES = {
     TokenProtocolSize: "token_protocol",
     RestoresSize: "restores",
+    WitnessesSize: "witnesses",
     VersionsSize: "versions",
 }
 

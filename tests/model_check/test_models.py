@@ -1,16 +1,10 @@
 """Exhaustive checks of the Promela models, and mutants that prove the checks can fail."""
 
 import re
-import shutil
 
 import pytest
 
 from models.check import RestoresSize, TokenProtocolSize, VersionsSize, check_model, read_model
-
-pytestmark = pytest.mark.skipif(
-    not (shutil.which("spin") and shutil.which("cc")),
-    reason="the model check needs Spin and a C compiler: apt-get install spin gcc",
-)
 
 TWO_BALLOTS = TokenProtocolSize(handoff_count=1, ballot_count=2, term_count=2)
 PIPELINE = TokenProtocolSize(handoff_count=3, term_count=2)
