@@ -36,7 +36,8 @@ class WitnessesSize(NamedTuple):
     wipe_count: int = 0
     rollback_count: int = 0
     change_count: int = 0
-    changed_count: int = 2
+    changed_count: int = 1
+    quorum_size: int = 0
 
 
 class VersionsSize(NamedTuple):

@@ -9,6 +9,7 @@
  *   MEMBER_COUNT    members in each list
  *   WITNESS_COUNT   acknowledgments that complete a round
  *   ANSWER_COUNT    promises that replace a committee
+ *   QUORUM_SIZE     acceptors whose confirmation can replace a fresh round, or 0
  *   RECORD_COUNT    certified records on all lines together, at most 7
  *   BALLOT_COUNT    attempts to replace a committee, at most 3
  *   WIPE_COUNT      wipes and noticed restores
@@ -43,6 +44,7 @@ byte acknowledgments[SITE_COUNT];
 byte promises[SITE_COUNT];
 byte answers[SITE_COUNT];
 byte memberships[SITE_COUNT];        /* bit set of lists */
+byte committees[SITE_COUNT];         /* bit set of the ballots that can name its voter id */
 bool is_rolled_back[SITE_COUNT];
 byte wipe_count, rollback_count;
 
@@ -50,14 +52,16 @@ byte wipe_count, rollback_count;
 mtype = { PROMISING, ANSWERING, OPEN };
 mtype phase[BALLOT_COUNT + 1] = PROMISING;
 byte head[BALLOT_COUNT + 1];
+byte inherited[BALLOT_COUNT + 1];    /* the lists of the record that the replacement extended */
 
 /* Zero between atomic steps. */
-byte site, number;
+byte site, number, parent_record;
 bool has_threshold;
 
 hidden int i, j, swapped, site_count;
 
-#define get_sort_key(s) (memberships[s] << 24 | is_rolled_back[s] << 23 | has_lost_state[s] << 22 | \
+#define get_sort_key(s) (committees[s] << 27 | memberships[s] << 24 | \
+    is_rolled_back[s] << 23 | has_lost_state[s] << 22 | \
     promised[s] << 20 | stored[s] << 16 | acknowledgments[s] << 8 | promises[s] << 4 | answers[s])
 #define swap_adjacent(array) swapped = array[j]; array[j] = array[j - 1]; array[j - 1] = swapped
 
@@ -67,7 +71,7 @@ inline sort_sites() {
         j = i;
         do
         :: j > 0 && get_sort_key(j) < get_sort_key(j - 1) ->
-            swap_adjacent(memberships); swap_adjacent(is_rolled_back);
+            swap_adjacent(committees); swap_adjacent(memberships); swap_adjacent(is_rolled_back);
             swap_adjacent(has_lost_state); swap_adjacent(promised); swap_adjacent(stored);
             swap_adjacent(acknowledgments); swap_adjacent(promises); swap_adjacent(answers);
             j--
@@ -151,23 +155,45 @@ inline acknowledge_round(s, record) {
     skip
 }
 
+inline rejoin_site(s, b) {
+    store_record(s, head[b]);
+    has_lost_state[s] = false
+}
+
 /*
  * A round that starts now, for the newest certificate of ballot `b`. It renews a read lease, shows
  * a restored site its privacy reservation, and lets `s` count again. Promises only rise, so a round
- * that is answered at once is the likeliest to complete. The oldest list is enough, so that added
- * members need not count before they can.
+ * that is answered at once is the likeliest to complete. Added members start empty, so it leaves
+ * out the lists that this ballot has appended to the oldest one.
  */
+#define get_confirming_lists(b) (get_oldest_list(lists[head[b]]) | lists[head[b]] & inherited[b])
+
 inline run_fresh_round(s, b) {
-    count_sites(get_oldest_list(lists[head[b]]), is_counted(i) && promised[i] <= b, WITNESS_COUNT);
+    count_sites(get_confirming_lists(b), is_counted(i) && promised[i] <= b, WITNESS_COUNT);
     if
     :: has_threshold ->
         assert(descends_from(head[b], final_record));
         /* So it is enough that a replacement waits out the leases that were requested before it. */
         assert(ballot[final_record] <= b);
         if
-        :: has_lost_state[s] -> store_record(s, head[b]); has_lost_state[s] = false
+        :: has_lost_state[s] -> rejoin_site(s, b)
         :: else
         fi
+    :: else
+    fi
+}
+
+/*
+ * In a small consortium every replacement fences an acceptor of every quorum. A quorum that is not
+ * fenced can then let `s` count again without a round, and in any case it can name its new voter id.
+ */
+#define fences_every_quorum (MEMBER_COUNT - ANSWER_COUNT < QUORUM_SIZE)
+
+inline ask_acceptors(s, b) {
+    count_sites(lists[head[b]], has_bit(committees[i], b) && promised[i] <= b, QUORUM_SIZE);
+    committees[s] = committees[s] | has_threshold << b;
+    if
+    :: has_threshold && has_lost_state[s] && fences_every_quorum -> rejoin_site(s, b)
     :: else
     fi
 }
@@ -193,15 +219,22 @@ inline answer_candidate(s, b) {
     head[b] = (get_rank(stored[s]) > get_rank(head[b]) -> stored[s] : head[b])
 }
 
-inline replace_committee(b) {
-    count_sites(lists[head[b]], has_bit(answers[i], b), ANSWER_COUNT);
+/* The parent may be newer than every answer, such as a certificate that had no round yet. */
+#define may_extend(b, parent) \
+    (parent <= record_count && ballot[parent] < b && get_rank(parent) >= get_rank(head[b]))
+
+inline replace_committee(b, parent) {
+    count_sites(lists[parent], has_bit(answers[i], b), ANSWER_COUNT);
     if
     :: has_threshold ->
+        head[b] = parent;
+        inherited[b] = lists[parent];
         phase[b] = OPEN;
         append_record(b, lists[head[b]]);
         for (i : 0 .. SITE_COUNT - 1) {
             promises[i] = promises[i] & ~bit(b);
-            answers[i] = answers[i] & ~bit(b)
+            answers[i] = answers[i] & ~bit(b);
+            committees[i] = committees[i] | (QUORUM_SIZE > 0) << b
         }
     :: else
     fi;
@@ -213,6 +246,7 @@ inline reset_disk(s, is_noticed) {
     promised[s] = 0;
     stored[s] = 0;
     promises[s] = 0;
+    committees[s] = 0;
     has_lost_state[s] = is_noticed
 }
 
@@ -230,6 +264,7 @@ inline run_site() {
        :: d_step {
            phase[number] == OPEN && (has_lost_state[site] || !site) -> run_fresh_round(site, number)
           }
+       :: d_step { phase[number] == OPEN && QUORUM_SIZE -> ask_acceptors(site, number) }
        :: else
        fi
     :: d_step { wipe_count < WIPE_COUNT -> wipe_count++; reset_disk(site, true) }
@@ -246,7 +281,12 @@ inline run_ballot() {
     select(number : 0 .. BALLOT_COUNT);
     if
     :: phase[number] == PROMISING -> phase[number] = ANSWERING
-    :: d_step { phase[number] == ANSWERING -> replace_committee(number) }
+    :: phase[number] == ANSWERING ->
+       select(parent_record : 0 .. RECORD_COUNT);
+       if
+       :: d_step { may_extend(number, parent_record) -> replace_committee(number, parent_record) }
+       :: else
+       fi
     :: phase[number] == OPEN -> certify_record(number)
     fi
 }
@@ -262,6 +302,7 @@ active proctype network() {
                 memberships[i] = memberships[i] |
                     (i >= j * CHANGED_COUNT && i < j * CHANGED_COUNT + MEMBER_COUNT) << j
             };
+            committees[i] = QUORUM_SIZE > 0;
             /* A site that is added later starts with an empty disk. */
             has_lost_state[i] = i >= MEMBER_COUNT
         };
@@ -277,7 +318,7 @@ active proctype network() {
            fi
         :: record_count < RECORD_COUNT -> run_ballot()
         fi;
-        d_step { sort_sites(); site = 0; number = 0; has_threshold = false }
+        d_step { sort_sites(); site = 0; number = 0; parent_record = 0; has_threshold = false }
        }
     od
 }

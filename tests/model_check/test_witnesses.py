@@ -8,11 +8,12 @@ ONE_BALLOT = WitnessesSize(record_count=2)
 TWO_BALLOTS = WitnessesSize(record_count=4, ballot_count=2)
 WIPE = WitnessesSize(wipe_count=1)
 ROLLBACK = WitnessesSize(5, 3, 4, record_count=2, rollback_count=1)
+SMALL = WIPE._replace(quorum_size=2)
 # Two lists without a common member.
-CHANGE = WitnessesSize(1, 1, 1, record_count=4, ballot_count=2, change_count=1, changed_count=1)
+CHANGE = WitnessesSize(1, 1, 1, record_count=4, ballot_count=2, change_count=1)
 
 ROUND = "count_sites(lists[record], has_bit(acknowledgments[i], record), WITNESS_COUNT)"
-ANSWERS = "count_sites(lists[head[b]], has_bit(answers[i], b), ANSWER_COUNT)"
+ANSWERS = "count_sites(lists[parent], has_bit(answers[i], b), ANSWER_COUNT)"
 NEW_RECORD = ":: d_step { append_record(b, lists[head[b]]) }"
 WIPE_STEP = ":: d_step { wipe_count < WIPE_COUNT"
 
@@ -55,35 +56,34 @@ MUTANTS = {
         WIPE,
         {"store_record(s, head[b]);": "store_record(s, final_record);"},
     ),
-    "rejoin_by_the_acceptors_alone": (
-        WIPE,
-        {
-            WIPE_STEP: ":: d_step { has_lost_state[site] -> store_record(site, head[0]); "
-            f"has_lost_state[site] = false }}\n{WIPE_STEP}"
-        },
+    "rejoin_by_a_quorum_that_a_replacement_can_miss": (
+        SMALL._replace(quorum_size=1),
+        {"ANSWER_COUNT < QUORUM_SIZE": "ANSWER_COUNT <= QUORUM_SIZE"},
     ),
+    "parent_older_than_an_answer": (ONE_BALLOT, {" && get_rank(parent) >= get_rank(head[b])": ""}),
     "promises_collected_in_one_pass": (WIPE, {"(has_bit(promises[s], b) || !WIPE_COUNT)": "true"}),
     "round_in_the_new_list_only": (
         CHANGE,
         {ROUND: ROUND.replace("lists[record]", "get_newest_list(lists[record])")},
     ),
     "round_in_the_old_list_only": (
-        CHANGE._replace(member_count=2, witness_count=2),
+        CHANGE,
         {ROUND: ROUND.replace("lists[record]", "get_oldest_list(lists[record])")},
     ),
     "answers_of_the_new_list_only": (
         CHANGE,
-        {ANSWERS: ANSWERS.replace("lists[head[b]]", "get_newest_list(lists[head[b]])")},
+        {ANSWERS: ANSWERS.replace("lists[parent]", "get_newest_list(lists[parent])")},
     ),
     "answers_of_the_old_list_only": (
         CHANGE,
-        {ANSWERS: ANSWERS.replace("lists[head[b]]", "get_oldest_list(lists[head[b]])")},
+        {ANSWERS: ANSWERS.replace("lists[parent]", "get_oldest_list(lists[parent])")},
     ),
     "answers_of_the_candidates_manifest": (
         CHANGE,
-        {ANSWERS: ANSWERS.replace("lists[head[b]]", "2")},
+        {ANSWERS: ANSWERS.replace("lists[parent]", "2")},
     ),
-    "lease_of_an_earlier_list": (CHANGE, {"get_oldest_list(lists[head[b]])": "lists[0]"}),
+    "lease_of_the_first_list": (CHANGE, {"count_sites(get_confirming_lists(b)": "count_sites(1"}),
+    "lease_without_an_inherited_list": (CHANGE, {" | lists[head[b]] & inherited[b]": ""}),
     "old_list_dropped_before_a_round": (CHANGE, {"has_bit(witnessed, i) &&": "true &&"}),
     "replacement_drops_the_old_list": (
         CHANGE,
@@ -96,7 +96,7 @@ MUTANTS = {
 }
 
 
-@pytest.mark.parametrize("size", [ONE_BALLOT, TWO_BALLOTS, WIPE, ROLLBACK, CHANGE], ids=str)
+@pytest.mark.parametrize("size", [ONE_BALLOT, TWO_BALLOTS, WIPE, SMALL, ROLLBACK, CHANGE], ids=str)
 def test_model_has_no_violation(size):
     result = check_model(read_model(size), size, memory_limit_mb=512)
     assert result.violation is None
