@@ -6,26 +6,22 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import get_term_id
 from parallax_walk.protocol.records import Ballot, Certificate, Kind, LedgerRow, Record, Voter
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.versions import Version
 from parallax_walk.status import RecoveryPlan
-from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_name
+from parallax_walk.storage.layout import ACCEPTOR_KEY, WITNESS_KEY, parse_blob_name
 from parallax_walk.testbed.checks.checker import check_age_limits
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.eligibility import Eligibility
 from parallax_walk.testbed.simulator.event_loop import ViolationError
-from parallax_walk.testbed.simulator.exemption import (
-    Resumption,
-    is_conflict_exempt,
-    observe_resumption,
-)
 from parallax_walk.testbed.simulator.history import History, get_required_vote_count
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.survivors import SurvivorChecker
+from parallax_walk.testbed.simulator.thresholds import list_members
+from parallax_walk.testbed.simulator.witnesses import WitnessChecker
 from parallax_walk.walk.bounds import get_max_gap_updates
 
 if TYPE_CHECKING:
@@ -62,14 +58,15 @@ class Checker:
         self.history = History(manifest, simulation.initial_weights)
         self.eligibility = Eligibility(simulation)
         self.survivors = SurvivorChecker(self.history)
-        # Set from a conflict that no protocol could have prevented until the next recovery.
+        self.witnesses = WitnessChecker(self.history, simulation.machines, simulation.manifests)
+        # Set from a conflict after too many unnoticed rollbacks until the next recovery.
         self.is_exempt = False
         self.exemption_count = 0
-        self._resumptions: list[Resumption] = []
+        self._forked_generations: set[int] = set()
         # The boot id of the process in which each voter first signed.
         self._first_signers: dict[Voter, int] = {}
         self.proposed = self.history.proposed
-        # By site, the position of its newest chosen update.
+        # By site, the position of its newest witnessed update.
         self.last_update_positions = [(0, 0)] * site_count
         self.saved: dict[bytes, Record] = {}
         # The records that published the versions which readers have received.
@@ -82,8 +79,8 @@ class Checker:
         # By boot id, accepted record and ballot, the synced files when one was found damaged.
         self._names_before_damage: dict[tuple[int, bytes, Ballot], set[str]] = {}
         self._trainable_by_record: dict[bytes, frozenset[int]] = {}
-        # By site, the updates since its wait for the token began.
-        self._wait_counts = [0] * site_count
+        # By record and site, the turns since the site's wait for the token began.
+        self._wait_counts: dict[bytes, list[int]] = {}
 
     @property
     def chosen(self) -> list[Record]:
@@ -98,11 +95,6 @@ class Checker:
         elif event == "saved":
             with self._catch_exempt_conflicts():
                 self._check_save(host, fields["slot"], fields["weights_hash"])
-        elif event == "resumption_started":
-            if resumption := observe_resumption(self._simulation, host.site):
-                self._resumptions.append(resumption)
-        elif event == "rejoined" and (damage := self._simulation.machines[host.site].last_damage):
-            damage.is_repaired = True
         elif event == "weights_unreadable":
             names = host.store.blobs.keys() - host.store.unsynced_blob_names
             for state in host.engine.replica.writer.list_states():
@@ -116,8 +108,12 @@ class Checker:
 
     def check_vote(self, host: SimulatedHost, data: bytes) -> None:
         _, record_hash, ballot = _VOTE_DECODER.decode(data)
+        replacement = host.engine.replica.state.replacement
         if record_hash not in self.proposed:
             self._note_records(host)
+            if replacement is not None and record_hash not in self.proposed:
+                # `check_commit` gets the record of a replacement next.
+                return
         record, voter = self.proposed[record_hash], host.engine.context.voter
         is_inherited = self._first_signers.setdefault(voter, host.boot_id) != host.boot_id
         if is_inherited and host.continuity_at_start is not Continuity.CONTINUOUS:
@@ -139,31 +135,53 @@ class Checker:
             self._check_vote_is_durable(host, record, ballot)
         voters.add(host.site)
         if len(voters) >= get_required_vote_count(record.acceptors):
-            for child in self._choose_record(record):
-                self._check_committee_size(child)
-                if child.kind is Kind.UPDATE:
-                    self.last_update_positions[child.author] = child.position
-                    self._check_age(child)
-                if child in self.history.newest and not self.is_exempt:
-                    self._check_waits(child)
+            self._choose_record(record)
 
-    def _choose_record(self, record: Record) -> list[Record]:
-        try:
-            return self.history.choose_record(record)
-        except ViolationError as error:
-            self._require_exemption(error)
-            self.history.start_branch(error.conflicting_records[0])
-            return self.history.choose_record(record)
+    def _choose_record(self, record: Record) -> None:
+        for child in self.history.choose_record(record):
+            self._check_committee_size(child)
+            self._check_age(child)
+            if child in self.history.newest and not self.is_exempt:
+                self.witnesses.check_memberships(child)
+                self._check_waits(child)
+
+    def check_witnessed(self, site: int, records: Sequence[Record]) -> None:
+        """Check the claim of `site` that the last of `records` is witnessed, with its ancestors."""
+        history, record = self.history, records[-1]
+        if record.hash not in history.witnessed_hashes:
+            self.witnesses.check_quorum(site, record)
+            self._check_extends_witnessed(record, history.witnessed_heads[record.generation])
+            for item in history.witness_record(record):
+                if item.kind is Kind.UPDATE:
+                    self.last_update_positions[item.author] = item.position
+        for item in records:
+            if item.hash not in history.witnessed_hashes:
+                raise ViolationError(f"P4: site {site} keeps the abandoned slot {item.slot}")
+
+    def _check_extends_witnessed(self, record: Record, heads: Iterable[Record]) -> None:
+        conflicts = [self.history.list_conflicting(head, record) for head in heads]
+        if conflicts and all(conflicts):
+            slot = conflicts[-1][-1].slot
+            self._require_exemption(
+                ViolationError(f"P4: the witnessed slot {slot} has a rival", *conflicts[-1])
+            )
+            self._forked_generations.add(record.generation)
 
     def _check_fork(self, host: SimulatedHost) -> None:
         fork = host.engine.replica.state.fork
         assert fork is not None
         older, newer = sorted((fork.own_row.record, fork.other_row.record), key=lambda r: r.slot)
-        is_single = len(self.history.branches[newer.generation]) == 1
+        is_single = newer.generation not in self._forked_generations
         if is_single or self.history.is_ancestor(older, newer):
             raise ViolationError(f"P4: site {host.site} reports a fork, and there is none")
 
     def check_commit(self, site: int, records: Sequence[Record]) -> None:
+        last = records[-1]
+        if last.is_replacement and last.hash not in self.proposed:
+            self.proposed.update((record.hash, record) for record in records)
+            heads = self.history.witnessed_heads[last.generation]
+            self._check_extends_witnessed(last, (head for head in heads if head.rank < last.rank))
+            self._choose_record(last)
         for record in records:
             if self.history.is_chosen(record):
                 continue
@@ -184,6 +202,8 @@ class Checker:
         stored, written = disk.values.get(ACCEPTOR_KEY), values.get(ACCEPTOR_KEY)
         if stored is not None and written is not None and stored != written:
             self._check_promise(site, _STATE_DECODER.decode(stored), _STATE_DECODER.decode(written))
+        if WITNESS_KEY in values and WITNESS_KEY in disk.values:
+            self.witnesses.check_promise(site, disk.values[WITNESS_KEY], values[WITNESS_KEY])
         return [self._rows.setdefault((row.record.hash, row.certificate), row) for row in rows]
 
     def _check_promise(self, site: int, old: AcceptorState, new: AcceptorState) -> None:
@@ -204,6 +224,8 @@ class Checker:
         publication = next(filter(None, (item.published.get(version) for item in branches)), None)
         if publication is None:
             raise ViolationError(f"P3: site {site} served the unpublished step {version.step}")
+        if publication.hash not in self.history.witnessed_hashes:
+            raise ViolationError(f"P3: site {site} served the unwitnessed step {version.step}")
         if publication not in self.seen_publications:
             self.seen_publications += (publication,)
         if min_step is None:
@@ -224,31 +246,29 @@ class Checker:
         return [
             record
             for record in records
-            if len(history.branches[record.generation]) == 1
+            if record.generation not in self._forked_generations
             or all(record in item for item in history.list_branches(head, record.generation))
         ]
 
-    def _get_manifest(self, record: Record) -> Manifest:
-        manifests = self._simulation.manifests.values()
-        return next(item for item in manifests if item.serial == record.manifest_serial)
-
     def _check_committee_size(self, record: Record) -> None:
         if record.next_acceptors is not None:
-            member_count = sum(not site.removed for site in self._get_manifest(record).sites)
+            member_count = len(list_members(self.witnesses.get_manifest(record)))
             if (size := len(dict(record.next_acceptors))) < min(7, member_count):
                 raise ViolationError(
                     f"P2: slot {record.slot} names {size} acceptors for {member_count} members"
                 )
 
     def _check_age(self, record: Record) -> None:
-        for violation in check_age_limits(record, self._get_manifest(record)):
+        for violation in check_age_limits(record, self.witnesses.get_manifest(record)):
             raise ViolationError(violation)
 
     def check_recovery(self, plan: RecoveryPlan) -> bool:
         """Start the generation of `plan`, and return whether it loses a saved update."""
         first = plan.entry.record
         self._check_committee_size(first)
-        previous = self.history.list_branches(first, max(self.history.branches))
+        last = self.history.witnessed
+        kept = first if last.generation in self._forked_generations else last
+        previous = self.history.list_branches(kept, last.generation)
         retained = [
             record
             for record in self.saved.values()
@@ -258,9 +278,8 @@ class Checker:
         published_hashes = {item.published.weights_hash for item in self.proposed.values()}
         if first.published.weights_hash not in published_hashes:
             raise ViolationError("P3: recover publishes weights that no record has published")
-        lineage = self.history.start_generation(plan.entry.record, self._simulation.loop.now)
+        lineage = self.history.start_generation(plan.entry.record)
         self.plans.append(plan)
-        self._wait_counts = [0] * len(self._wait_counts)
         self.is_exempt = False
         lost = [record for record in retained if not lineage.has_retained(record)]
         if lost:
@@ -270,11 +289,12 @@ class Checker:
 
     def _check_steps_rise(self, plan: RecoveryPlan) -> None:
         """Compare with every step that was chosen or published, even if no reader has seen it."""
-        first, branches = plan.entry.record, self.history.branches
-        heads = [item.records[-1] for items in branches.values() for item in items]
+        first, history = plan.entry.record, self.history
+        heads = [item.records[-1] for items in history.branches.values() for item in items]
         heads.remove(first)
         step = first.published.step
         if not plan.may_have_lost_saved_updates:
+            heads = [head for items in history.witnessed_heads.values() for head in items]
             if any(
                 item.published.step > step for item in self._exclude_other_branches(heads, first)
             ):
@@ -297,7 +317,7 @@ class Checker:
             self._require_exemption(error)
 
     def _require_exemption(self, error: ViolationError) -> None:
-        if not is_conflict_exempt(self.history, self._resumptions, error.conflicting_records):
+        if not self.witnesses.is_conflict_exempt(error.conflicting_records):
             raise error
         self.is_exempt = True
         self.exemption_count += 1
@@ -305,7 +325,7 @@ class Checker:
     def _note_records(self, host: SimulatedHost) -> None:
         for record_hash, entry in host.engine.replica.state.uncommitted.items():
             if record_hash not in self.proposed:
-                self.history.add_proposal(entry.record, self._simulation.loop.now)
+                self.proposed[record_hash] = entry.record
                 if entry.record.author == host.site:
                     view = host.engine.context.topology.get_view()
                     waiting = self.eligibility.list_waiting_sites(view)
@@ -331,6 +351,8 @@ class Checker:
         record = next((item for item in records if item.weights_hash.hex() == weights_hash), None)
         if record is None:
             raise ViolationError(f"P2: site {host.site} saved slot {slot}, which is not chosen")
+        if record.hash not in self.history.witnessed_hashes:
+            raise ViolationError(f"P2: site {host.site} saved slot {slot}, which is not witnessed")
         if record.hash in self.saved:
             raise ViolationError(f"P2: slot {slot} was saved twice")
         self.saved[record.hash] = record
@@ -342,7 +364,8 @@ class Checker:
     def _check_waits(self, record: Record) -> None:
         """Check the bound for every site that could train, and that each author could reach."""
         trainable = self._trainable_by_record.get(record.hash, frozenset())
-        waits = [count + (record.kind in (Kind.UPDATE, Kind.SKIP)) for count in self._wait_counts]
+        counts = self._wait_counts.get(record.parent_hash) or [0] * len(self.last_update_positions)
+        waits = [count + (record.kind in (Kind.UPDATE, Kind.SKIP)) for count in counts]
         wait = max(waits)
         self.max_gap_updates = max(self.max_gap_updates, wait)
         if self._is_sweep and wait > get_max_gap_updates(len(waits)):
@@ -350,7 +373,7 @@ class Checker:
         holder = self.chosen[record.slot - 1].next_holder
         # A site that yields has not had its turn.
         holder_site = holder.site if holder and record.kind is not Kind.YIELD else None
-        self._wait_counts = [
+        self._wait_counts[record.hash] = [
             count if site in trainable and site != holder_site else 0
             for site, count in enumerate(waits)
         ]

@@ -13,7 +13,7 @@ MAX_SIMULTANEOUS_EVENT_COUNT = 200_000
 class ViolationError(Exception):
     """A promise or an invariant does not hold. It ends the schedule.
 
-    `conflicting_records` are the first records of two histories, if the violation is a conflict.
+    `conflicting_records` are those that two histories do not share, if the violation is a conflict.
     """
 
     def __init__(self, message: str, *conflicting_records: Record) -> None:

@@ -11,13 +11,15 @@ from parallax_walk.testbed.simulator.authority import SimulatedAuthority
 from parallax_walk.testbed.simulator.links import Endpoint, MessageFaults
 from parallax_walk.testbed.simulator.machine import CrashPoint
 from parallax_walk.testbed.simulator.restores import Restorer
-from parallax_walk.testbed.simulator.schedule import SimulatedFault
+from parallax_walk.testbed.simulator.schedule import LOSS_TARGETS, SimulatedFault
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.testbed.simulator.targets import resolve_target
 
 CUT_KINDS = ("partition", "one_way_partition", "partial_partition", "flapping_partition")
+BACKUP_KINDS = ("restore", "outage", "restore_all", "disk_images")
 ORDER_KINDS = ("pause_walk", "add_site", "rollback", "recover")
 DRAIN_TIMEOUT_S = 5.0
+PATCH_WINDOW_S = 3.0
 
 # Ends a fault.
 Undo = Callable[[], None]
@@ -48,7 +50,7 @@ class FaultInjector:
             self._loop.call_later(fault.at_s, None, callback, fault)
         for at_s, depth in self._simulation.schedule.lookahead_changes:
             self._loop.call_later(at_s, None, self.authority.set_lookahead_depth, depth)
-        if any(fault.kind in ("restore", "outage", "restore_all") for fault in faults):
+        if any(fault.kind in BACKUP_KINDS for fault in faults):
             self._loop.run_script(self.restorer.create_backups())
 
     def end_faults(self) -> None:
@@ -72,9 +74,8 @@ class FaultInjector:
         if self._is_ended:
             return
         kind, all_sites = fault.kind, range(len(self._simulation.machines))
-        sites = resolve_target(
-            self._simulation, "all" if kind == "blackout" else fault.target, holder
-        )
+        target = "all" if kind in ("blackout", "patch_night") else fault.target
+        sites = resolve_target(self._simulation, target, holder)
         if fault.duration_s is None and 2 * len(self.failed_sites.union(sites)) >= len(all_sites):
             return
         # A later fault would end the permanent one.
@@ -162,12 +163,15 @@ class FaultInjector:
                 return _set_attribute(machine, "is_trainer_hung", True, False)
             case "crash_on_token":
                 return _set_attribute(machine, "crashes_on_token", True, False)
-            case "terminate":
-                self._loop.call_later(0, host, host.engine.drain)
-                self._loop.call_later(0, host, self._restart_when_drained, site, self._loop.now)
+            case "terminate" | "patch_night":
+                is_reboot = kind == "patch_night"
+                delay_s = is_reboot * random.uniform(0, PATCH_WINDOW_S)
+                self._loop.call_later(delay_s, host, self._drain_site, site, is_reboot)
                 return lambda: None
-        is_power_loss = kind in ("power_loss", "blackout", "permanent_loss")
+        is_power_loss = kind in ("power_loss", "blackout", "disk_images", *LOSS_TARGETS)
         undo = simulation.hold_site(site, is_silent=is_power_loss)
+        if kind == "disk_images":
+            self.restorer.restore_site(site, block_share=1)
         if is_power_loss:
             machine.reboot()
         elif kind == "restore":
@@ -179,13 +183,20 @@ class FaultInjector:
             machine.disk.blobs = blobs
         return undo
 
-    def _restart_when_drained(self, site: int, started_at: float) -> None:
+    def _drain_site(self, site: int, is_reboot: bool) -> None:
+        if not self._is_ended:
+            self._simulation.hosts[site].engine.drain()
+            self._restart_when_drained(site, self._loop.now + DRAIN_TIMEOUT_S, is_reboot)
+
+    def _restart_when_drained(self, site: int, deadline: float, is_reboot: bool) -> None:
         host = self._simulation.hosts[site]
-        if host.engine.is_drained or self._loop.now - started_at > DRAIN_TIMEOUT_S:
-            restart = self._simulation.hold_site(site, False)
-            self._loop.call_later(self._random.random(), None, restart)
-        else:
-            self._loop.call_later(0.1, host, self._restart_when_drained, site, started_at)
+        if not host.engine.is_drained and self._loop.now <= deadline:
+            self._loop.call_later(0.1, host, self._restart_when_drained, site, deadline, is_reboot)
+            return
+        restart = self._simulation.hold_site(site, False)
+        if is_reboot:
+            self._simulation.machines[site].reboot()
+        self._loop.call_later(self._random.random() * (1 + is_reboot), None, restart)
 
     def _draw_crash_point(self) -> CrashPoint:
         random = self._random

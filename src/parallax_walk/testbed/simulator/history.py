@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 from parallax_walk.adapter.update import apply_update
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.protocol.records import Kind, Record, Version, Voter
+from parallax_walk.protocol.records import Ballot, Kind, Record, Version, Voter
 from parallax_walk.testbed.checks.checker import check_ancestor, check_chain
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.trainer import create_update
@@ -93,20 +93,26 @@ class Lineage:
 class History:
     """A generation that a recovery has replaced can still choose records until it is fenced.
 
-    An exempt conflict gives a generation several `branches`. `lineages` has the last to grow.
+    Each line of chosen records is one of its generation's `branches`. A replacement abandons the
+    unwitnessed end of a line. Only an exempt conflict gives a generation two `witnessed_heads`.
     """
 
     def __init__(self, manifest: Manifest, initial_weights: "Weights") -> None:
         self.proposed: dict[bytes, Record] = {manifest.genesis.hash: manifest.genesis}
-        self.proposal_times = {manifest.genesis.hash: 0.0}
         self.rollbacks: dict[int, Version] = {}
         self._weights = {manifest.genesis.weights_hash: initial_weights}
         self.newest = Lineage(manifest.genesis, self._weights)
         self.lineages = {0: self.newest}
         self.branches = {0: [self.newest]}
+        # By generation, with the last to advance at the end.
+        self.witnessed_heads = {0: [manifest.genesis]}
+        self.witnessed_hashes = {manifest.genesis.hash}
+        self._certified_heads: dict[tuple[int, Ballot], Record] = {}
 
-    def add_proposal(self, record: Record, now: float) -> None:
-        self.proposed[record.hash], self.proposal_times[record.hash] = record, now
+    @property
+    def witnessed(self) -> Record:
+        """The newest generation's last witnessed record."""
+        return self.witnessed_heads[max(self.witnessed_heads)][-1]
 
     def is_ancestor(self, ancestor: Record, record: Record) -> bool:
         """A record counts as its own ancestor."""
@@ -118,14 +124,51 @@ class History:
         """A recovery record also commits the uncommitted records that it adopts."""
         return any(record in lineage for items in self.branches.values() for lineage in items)
 
+    def list_conflicting(self, first: Record, second: Record) -> list[Record]:
+        """Return the records that the two lines do not share, or none if one extends the other."""
+        lines: tuple[list[Record], list[Record]] = [first], [second]
+        while lines[0][-1].hash != lines[1][-1].hash:
+            line = max(lines, key=lambda item: item[-1].slot)
+            line.append(self.proposed[line[-1].parent_hash])
+        return [*lines[0][:-1], *lines[1][:-1]] if min(map(len, lines)) > 1 else []
+
     def choose_record(self, record: Record) -> list[Record]:
-        """Extend the lineage of the record's generation, and return the records that are new."""
-        # A branch that ends with an ancestor comes before one that has left it.
-        lineage = min(self.list_branches(record), key=lambda item: len(item.records))
-        if records := self._extend_lineage(lineage, record):
-            self.lineages[record.generation] = lineage
-            self.newest = self.lineages[max(self.lineages)]
+        """Extend or start a branch of the record's generation, and return the new records."""
+        head = self._certified_heads.get(record.rank[:2], record)
+        if conflicting := self.list_conflicting(head, record):
+            raise ViolationError(f"P4: two records were chosen in slot {conflicting[-1].slot}")
+        self._certified_heads[record.rank[:2]] = max(head, record, key=lambda item: item.slot)
+        lineage = next(
+            (
+                item
+                for item in self.branches[record.generation]
+                if record in item or self.is_ancestor(item.records[-1], record)
+            ),
+            None,
+        )
+        if lineage is None:
+            shared = record
+            while not self.is_chosen(shared):
+                shared = self.proposed[shared.parent_hash]
+            lineage = self._create_lineage(shared)
+            self.branches[record.generation].append(lineage)
+        records = self._extend_lineage(lineage, record)
+        if record.rank > self.lineages[record.generation].records[-1].rank:
+            self._follow_lineage(lineage)
         return records
+
+    def witness_record(self, record: Record) -> list[Record]:
+        """Make the chosen `record` final, and return it with its ancestors that were not."""
+        heads = self.witnessed_heads[record.generation]
+        heads[:] = [*(head for head in heads if not self.is_ancestor(head, record)), record]
+        if record not in self.lineages[record.generation]:
+            self._follow_lineage(self.list_branches(record)[0])
+        records = []
+        while record.hash not in self.witnessed_hashes:
+            self.witnessed_hashes.add(record.hash)
+            records.append(record)
+            record = self.proposed[record.parent_hash]
+        return records[::-1]
 
     def list_branches(self, record: Record, generation: int | None = None) -> list[Lineage]:
         """Return the branches of `generation`, by default its own, that share most of `record`."""
@@ -134,38 +177,34 @@ class History:
             record = self.proposed[record.parent_hash]
         return closest
 
-    def start_branch(self, record: Record) -> None:
-        """Add a branch that ends with the parent of `record`, which conflicts with a chosen one."""
-        branch = Lineage(self.newest.records[0], self._weights)
-        self._extend_lineage(branch, self.proposed[record.parent_hash])
-        self.branches[record.generation].append(branch)
-
-    def start_generation(self, record: Record, now: float) -> Lineage:
-        self.add_proposal(record, now)
+    def start_generation(self, record: Record) -> Lineage:
+        self.proposed[record.hash] = record
         if record.weights_hash not in self._weights:
             # The weights of a proposal that was never chosen must follow from its ancestors too.
             source = next(
                 r for r in self.proposed.values() if r.weights_hash == record.weights_hash
             )
-            self._extend_lineage(Lineage(self.newest.records[0], self._weights), source)
-        self.newest = Lineage(self.newest.records[0], self._weights)
-        self.lineages[record.generation] = self.newest
-        self.branches[record.generation] = [self.newest]
-        self._extend_lineage(self.newest, record)
-        return self.newest
+            self._create_lineage(source)
+        lineage = self._create_lineage(record)
+        self.branches[record.generation], self.witnessed_heads[record.generation] = [lineage], []
+        self._follow_lineage(lineage)
+        self.witness_record(record)
+        return lineage
+
+    def _follow_lineage(self, lineage: Lineage) -> None:
+        self.lineages[lineage.records[-1].generation] = lineage
+        self.newest = self.lineages[max(self.lineages)]
+
+    def _create_lineage(self, record: Record) -> Lineage:
+        lineage = Lineage(self.newest.records[0], self._weights)
+        self._extend_lineage(lineage, record)
+        return lineage
 
     def _extend_lineage(self, lineage: Lineage, record: Record) -> list[Record]:
-        line = [record]
-        while line[-1].slot >= len(lineage.records):
-            line.append(self.proposed[line[-1].parent_hash])
-        if (ancestor := line.pop()) not in lineage:
-            while self.proposed[ancestor.parent_hash] not in lineage:
-                ancestor = self.proposed[ancestor.parent_hash]
-            raise ViolationError(
-                f"P4: two records were chosen in slot {ancestor.slot}",
-                ancestor,
-                lineage.records[ancestor.slot],
-            )
+        line = []
+        while record.slot >= len(lineage.records):
+            line.append(record)
+            record = self.proposed[record.parent_hash]
         line.reverse()
         for child in line:
             lineage.append_record(child, self.rollbacks)

@@ -34,7 +34,7 @@ def check_liveness(simulation: Simulation, failed_sites: set[int]) -> bool:
 def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause | None:
     """Wait until every healthy site has trained, or until all report a true pause: return one."""
     checker, loop = simulation.checker, simulation.loop
-    start = checker.chosen[-1]
+    start = checker.history.witnessed
     connected = find_largest_component(simulation, failed_sites)
     healthy = sorted(connected - failed_sites)
     # The walk can then still run through sites that keep crashing, and need not reach these.
@@ -43,7 +43,7 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
 
     def list_unvisited() -> list[int]:
         if simulation.manifest.walk.policy != "sweep" or not healthy:
-            is_done = checker.chosen[-1].step >= start.step + BASELINE_UPDATE_COUNT
+            is_done = checker.history.witnessed.step >= start.step + BASELINE_UPDATE_COUNT
             return [] if is_done else sorted(connected)
         return [site for site in healthy if checker.last_update_positions[site] <= start.position]
 
@@ -52,7 +52,7 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
         if len(simulation.manifests) > 1:
             simulation.install_newest_manifest()
         loop.run_for(0.2)
-        step = checker.chosen[-1].step
+        step = checker.history.witnessed.step
         if any(map(checker.eligibility.has_penalty, unvisited)):
             settled_at = loop.now + SETTLING_S
         if loop.now < settled_at:

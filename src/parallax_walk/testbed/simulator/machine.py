@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from parallax_walk.protocol.records import Holder, Voter
+from parallax_walk.protocol.records import Voter
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.testbed.simulator.disk import SimulatedDisk, VolatileCounter
 
@@ -30,10 +30,10 @@ class Damage:
     """A wipe or a restore. A hidden one has left no trace, as at block level with a reboot."""
 
     timestamp: Timestamp
-    is_block_restore: bool
+    is_restore: bool
+    erased_values: dict[str, bytes]
+    restored_values: dict[str, bytes]
     is_hidden: bool = False
-    # Whether a quorum has confirmed the site's certificate since.
-    is_repaired: bool = False
 
 
 @dataclass(slots=True)
@@ -49,7 +49,7 @@ class Machine:
     crash_point: CrashPoint | None = None
     crashes_on_token: bool = False
     is_trainer_hung: bool = False
-    last_damage: Damage | None = None
+    damages: list[Damage] = field(default_factory=list)
     # When each process started, by its boot id. A new voter id is the boot id of its process.
     start_times: dict[int, Timestamp] = field(default_factory=dict)
     # The counters of replaced disks, which a restore to one of their backups would meet again.
@@ -57,26 +57,24 @@ class Machine:
     timestamp_count: int = 0
 
     def record_start(self, boot_id: int, now: float) -> None:
+        damage = self.last_damage
+        # A reboot also hides a restore that an earlier process saw and had not yet stored.
+        if damage and damage.is_restore and self.disk.synced_values is damage.restored_values:
+            damage.is_hidden |= self.disk.continuity is not Continuity.RESTORED
         self.start_times[boot_id] = self._create_timestamp(now)
 
     def reboot(self) -> None:
         """Clear volatile storage. The process must have stopped."""
-        damage, disk = self.last_damage, self.disk
-        if damage is not None and disk.has_changed_marker:
-            damage.is_hidden = False
-        elif damage is not None and disk.continuity is Continuity.RESTORED:
-            damage.is_hidden = damage.is_block_restore
-        for counter in (disk.counter, *self.former_counters):
+        for counter in (self.disk.counter, *self.former_counters):
             counter.values = None
 
     def restore_disk(self, backup: SimulatedDisk, is_file_copy: bool, now: float) -> None:
         disk = backup.create_backup()
         disk.has_changed_marker |= is_file_copy
-        is_hidden = disk.continuity is not Continuity.RESTORED
-        self._replace_disk(disk, Damage(self._create_timestamp(now), not is_file_copy, is_hidden))
+        self._replace_disk(disk, now, is_restore=True)
 
     def wipe_disk(self, empty_disk: SimulatedDisk, now: float) -> None:
-        self._replace_disk(empty_disk, Damage(self._create_timestamp(now), is_block_restore=False))
+        self._replace_disk(empty_disk, now, is_restore=False)
 
     def is_damaged_as(self, voter: Voter) -> bool:
         """Return whether the disk was wiped or restored after the site first became `voter`."""
@@ -84,23 +82,18 @@ class Machine:
         return self.last_damage is not None and self.last_damage.timestamp > started_at
 
     @property
-    def has_evident_damage(self) -> bool:
-        return self.last_damage is not None and not self.last_damage.is_hidden
-
-    def is_unrepaired_since(self, holder: Holder) -> bool:
-        """Return whether the disk shows damage from after the start of the process `holder`."""
-        damage = self.last_damage
-        if damage is None or damage.is_hidden or damage.is_repaired:
-            return False
-        return damage.timestamp > self.start_times[holder.boot_id]
+    def last_damage(self) -> Damage | None:
+        return self.damages[-1] if self.damages else None
 
     def _create_timestamp(self, now: float) -> Timestamp:
         self.timestamp_count += 1
         return Timestamp(now, self.timestamp_count)
 
-    def _replace_disk(self, disk: SimulatedDisk, damage: Damage) -> None:
+    def _replace_disk(self, disk: SimulatedDisk, now: float, is_restore: bool) -> None:
         if (counter := self.disk.counter) is not disk.counter:
             counter.values = None if counter.values is None else {}
             self.former_counters.append(counter)
         disk.is_full = self.disk.is_full
-        self.disk, self.last_damage = disk, damage
+        values = self.disk.synced_values, disk.synced_values
+        self.damages.append(Damage(self._create_timestamp(now), is_restore, *values))
+        self.disk = disk

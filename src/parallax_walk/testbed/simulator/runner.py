@@ -27,7 +27,7 @@ GC_THRESHOLD = 200_000
 class SimulationResult(msgspec.Struct, frozen=True):
     """`pause_causes` are the true pauses that the simulated operator had to end, in order.
 
-    `is_exempt` means that undetectable restores caused a conflict; see `exemption`.
+    `is_exempt` means that the documented number of unnoticed rollbacks caused a conflict.
     """
 
     seed: int
@@ -39,6 +39,7 @@ class SimulationResult(msgspec.Struct, frozen=True):
     head_hash: str
     update_count: int
     regeneration_count: int
+    replacement_count: int
     read_count: int
     fault_counts: dict[str, int]
     # The values of `lookahead_depth` under which an update was proposed.
@@ -82,6 +83,7 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         head_hash=head.hash.hex(),
         update_count=head.update_count,
         regeneration_count=head.epoch,
+        replacement_count=simulation.event_counts["committee_replaced"],
         read_count=simulation.event_counts["read"],
         fault_counts=dict(injector.fired_counts),
         lookahead_depths=sorted(map(str, coverage.lookahead_depths)),
@@ -126,6 +128,7 @@ def summarize_results(results: Iterable[SimulationResult]) -> dict[str, Any]:
             slow_link_schedules=int(result.has_update_without_diffs),
             updates=result.update_count,
             regenerations=result.regeneration_count,
+            replacements=result.replacement_count,
             reads=result.read_count,
             simulated_s=round(result.simulated_s),
             cpu_ms=round(1000 * result.cpu_s),

@@ -12,6 +12,8 @@ from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, Scen
 
 # Small networks are drawn more often: their committees overlap every fault, and they cost less.
 SITE_COUNT_WEIGHTS = {(5, 6): 14, (7, 7): 18, (8, 12): 52, (13, 20): 13, (21, 40): 3}
+# Only from 14 members on can the others replace four absent acceptors.
+FLEET_SITE_COUNT_WEIGHTS = {(3, 4): 6, (5, 7): 14, (8, 13): 25, (14, 20): 50, (21, 30): 5}
 LARGE_SITE_COUNT = 100
 # "auto" is drawn about as often as all fixed depths together.
 LOOKAHEAD_DEPTHS: tuple[LookaheadDepth, ...] = (*range(MAX_LOOKAHEAD_DEPTH + 1), *("auto",) * 14)
@@ -55,6 +57,10 @@ FaultKind = Literal[
     "outage",
     "permanent_loss",
     "restore_all",
+    "patch_night",
+    "committee_loss",
+    "disk_images",
+    "absence",
 ]
 Target = Literal[
     "holder",
@@ -64,6 +70,7 @@ Target = Literal[
     "acceptor",
     "acceptors",
     "three_acceptors",
+    "quorum",
     "two_regions",
     "site",
     "sites",
@@ -71,8 +78,18 @@ Target = Literal[
     "all",
 ]
 FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)
+FLEET_KINDS: tuple[FaultKind, ...] = ("patch_night", "committee_loss", "disk_images", "absence")
+FLEET_PROBABILITY = 0.4
+# The fleet's faults spare the first start, which the others hit often enough.
+FLEET_START_S = 2.0
 # "restore_all" overlaps with no other fault: it follows the recovery from all of them.
-OVERLAPPING_KINDS = tuple(kind for kind in FAULT_KINDS if kind != "restore_all")
+OVERLAPPING_KINDS = tuple(kind for kind in FAULT_KINDS if kind not in ("restore_all", *FLEET_KINDS))
+# These stop their sites for good, and have targets of their own.
+LOSS_TARGETS: dict[str, tuple[Target, ...]] = {
+    "permanent_loss": ("three_acceptors", "two_regions"),
+    "committee_loss": ("quorum",),
+    "absence": ("site", "acceptor"),
+}
 RESTORE_ALL_PROBABILITY = 0.2
 PERMANENT_KINDS = (
     *("kill", "power_loss", "pause", "disk_full", "hung_trainer", "crash_on_token"),
@@ -135,6 +152,8 @@ class Schedule(msgspec.Struct, frozen=True):
     delay_tolerance: float = DELAY_TOLERANCES[0]
     # The times at which the authority sets another depth, and those depths.
     lookahead_changes: tuple[tuple[float, LookaheadDepth], ...] = ()
+    # The sites that get a new container at every restart, which looks like a reboot.
+    container_sites: frozenset[int] = frozenset()
 
     @property
     def training(self) -> TrainingSettings:
@@ -146,7 +165,8 @@ class Schedule(msgspec.Struct, frozen=True):
     def spare_site_count(self) -> int:
         """The number of the scenario's last sites that only "add_site" faults enrol."""
         addition_count = sum(fault.kind == "add_site" for fault in self.faults)
-        return min(addition_count, len(self.scenario.sites) // 2)
+        site_count = len(self.scenario.sites)
+        return min(addition_count, site_count // 2, max(0, site_count - 3))
 
 
 def draw_schedule(
@@ -154,9 +174,10 @@ def draw_schedule(
 ) -> Schedule:
     """Return the schedule of `seed`. By default it has a random subset of the fault kinds."""
     random = Random(f"schedule {seed}")
-    [(min_count, max_count)] = random.choices(
-        list(SITE_COUNT_WEIGHTS), list(SITE_COUNT_WEIGHTS.values())
-    )
+    fleet = Random(f"fleet {seed}")
+    has_fleet_faults = kinds is None and fleet.random() < FLEET_PROBABILITY
+    weights = FLEET_SITE_COUNT_WEIGHTS if has_fleet_faults else SITE_COUNT_WEIGHTS
+    [(min_count, max_count)] = random.choices(list(weights), list(weights.values()))
     site_count = site_count or Random(f"size {seed}").randint(min_count, max_count)
     sites, links = _draw_topology(random, site_count)
     train_ms = random.choice(
@@ -187,12 +208,16 @@ def draw_schedule(
     has_short_retention = Random(f"retention {seed}").random() < 0.3
     lookahead = Random(f"lookahead {seed}")
     has_lookahead = lookahead.random() < 0.25
+    # A generator of their own keeps the network of a seed stable when the faults change.
+    faults = _draw_faults(Random(f"faults {seed}"), kinds, duration_s)
+    if has_fleet_faults:
+        faults = _add_fleet_faults(fleet, faults, duration_s)
+    container_share = 0 if kinds else fleet.choice([0, 0, 0, 0.3, 1])
     schedule = Schedule(
         seed,
         scenario,
         walk,
-        # A generator of their own keeps the network of a seed stable when the faults change.
-        _draw_faults(Random(f"faults {seed}"), kinds, duration_s),
+        faults,
         parameter_count=LARGE_PARAMETER_COUNT if is_large else 16,
         max_clock_drift=drift,
         ledger_retention_slots=random.choice([8, 40]) if has_short_retention else None,
@@ -204,6 +229,7 @@ def draw_schedule(
             (lookahead.uniform(0, duration_s), lookahead.choice(LOOKAHEAD_DEPTHS))
             for _ in range(lookahead.randrange(3) if has_lookahead else 0)
         ),
+        container_sites=frozenset(s for s in range(site_count) if fleet.random() < container_share),
     )
     if (
         schedule.lookahead_depth
@@ -259,6 +285,25 @@ def _draw_topology(
     return sites, links
 
 
+def _add_fleet_faults(
+    random: Random, faults: tuple[SimulatedFault, ...], duration_s: float
+) -> tuple[SimulatedFault, ...]:
+    """Mix outages of the fleet with changes of membership, and with all or a few of `faults`."""
+    kinds: tuple[FaultKind, ...] = (*FLEET_KINDS, "blackout", "add_site", "remove_site", "wipe")
+    kinds = tuple(random.sample(kinds, random.randint(2, 6)))
+    drawn = _draw_faults(random, kinds, duration_s - FLEET_START_S)
+    # Further permanent losses mostly end in a pause, during which the later faults test little.
+    losses = [replace(item, repeat_count=0) for item in drawn if item.kind in LOSS_TARGETS]
+    others = [item for item in drawn if item.kind not in LOSS_TARGETS]
+    others = random.sample(others, min(len(others), random.choice([2, 4, 16])))
+    added = [
+        replace(item, at_s=item.at_s + FLEET_START_S)
+        for item in (*losses[: random.choice([1, 1, 2])], *others)
+    ]
+    kept = random.sample(faults, random.choice([0, 3, len(faults)]))
+    return tuple(sorted((*kept, *added), key=lambda fault: fault.at_s))
+
+
 def _draw_faults(
     random: Random, kinds: tuple[FaultKind, ...] | None, duration_s: float
 ) -> tuple[SimulatedFault, ...]:
@@ -275,17 +320,15 @@ def _draw_faults(
         if kind in ("wipe", "corrupt_database") and random.random() < 0.6:
             # Larger targets mostly end in a pause, during which the later faults test little.
             target = random.choice(("holder", "receiver", "acceptor", "three_acceptors"))
-        elif kind == "permanent_loss":
-            target = random.choice(("three_acceptors", "two_regions"))
+        elif kind in LOSS_TARGETS:
+            target = random.choice(LOSS_TARGETS[kind])
         at_s = random.uniform(0, duration_s * (0.4 if kind == "outage" else 1))
         if faults and random.random() < 0.4:
             # Bursts put a fault into the recovery from the previous one.
             at_s = min(
                 duration_s, faults[-1].at_s + random.choice([0.05, 0.5, 3]) * random.random()
             )
-        is_permanent = kind == "permanent_loss" or (
-            kind in PERMANENT_KINDS and random.random() < 0.08
-        )
+        is_permanent = kind in LOSS_TARGETS or (kind in PERMANENT_KINDS and random.random() < 0.08)
         length_s = random.choice([0.1, 0.5, 2, 4, 8]) * random.uniform(0.3, 1.2)
         trigger = random.choice(TRIGGERS) if random.random() < 0.5 else None
         if trigger is not None:

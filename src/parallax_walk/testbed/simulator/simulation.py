@@ -68,6 +68,9 @@ class Simulation:
     def add_machine(self) -> None:
         """Set up the next site of the scenario, with the newest manifest as its file."""
         disk = self.create_disk()
+        # The enrolment starts the counter of writes.
+        disk.mark_continuous()
+        disk.sync()
         clock_rate = 1 + self.schedule.max_clock_drift * self.random.uniform(-1, 1)
         signed_manifest = next(reversed(self.manifests), b"")
         self.machines.append(Machine(len(self.machines), disk, clock_rate, signed_manifest))
@@ -96,11 +99,14 @@ class Simulation:
         machine = self.machines[site]
         if machine.stop_count or (site in self.hosts and self.hosts[site].is_alive):
             return
+        if site in self.schedule.container_sites:
+            machine.reboot()
         machine.disk.observe_batch = partial(self.checker.check_batch, site, machine.disk)
         self.checker.survivors.record_start(site, machine.disk)
         self.hosts[site] = host = SimulatedHost(self, machine)
         machine.record_start(host.boot_id, self.loop.now)
         host.engine.replica.add_commit_listener(partial(self.checker.check_commit, site))
+        host.engine.replica.add_witness_listener(partial(self.checker.check_witnessed, site))
         self.loop.call_later(0, host, host.engine.start)
         self.links.update_site(site)
 

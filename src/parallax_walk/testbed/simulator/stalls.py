@@ -4,15 +4,15 @@ import msgspec
 
 from parallax_walk.engine.pauses import Pause, get_pause
 from parallax_walk.protocol.records import Kind, Record
-from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import ELECTIONS_KEY
 from parallax_walk.testbed.scenario import find_components
 from parallax_walk.testbed.simulator.checker import has_synced_weights
+from parallax_walk.testbed.simulator.conditions import has_quorums
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
-from parallax_walk.testbed.simulator.exemption import list_members
-from parallax_walk.testbed.simulator.history import can_prove_ancestor, get_required_vote_count
+from parallax_walk.testbed.simulator.history import can_prove_ancestor
 from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.thresholds import list_members
 
 
 def find_largest_component(simulation: Simulation, failed_sites: set[int]) -> set[int]:
@@ -62,23 +62,17 @@ def _is_true(simulation: Simulation, connected: set[int], site: int, pause: Paus
     hosts, machines = simulation.hosts, simulation.machines
     engine = hosts[site].engine
     anchor, members = engine.replica.anchor, engine.context.topology.static_view.members
-    committee = anchor.child_acceptors
-    quorum_size = get_required_vote_count(committee)
     writable = {site for site in connected if not machines[site].disk.is_full}
-    acceptors = {voter.site for voter in committee}
-    continuous = writable & {v.site for v in committee if hosts[v.site].engine.context.voter == v}
     names_absent_sites = 0 < pause.site_count <= len(pause.sites) and writable.isdisjoint(
         pause.sites
     )
     if is_stale_site_pause(pause):
         return _are_linking_rows_missing(simulation, connected, site)
     match pause.cause:
-        case PauseCause.NO_MAJORITY | PauseCause.NOT_CAUGHT_UP:
+        case PauseCause.NOT_CAUGHT_UP:
             return 2 * len(connected & members) <= len(members) and names_absent_sites
-        case PauseCause.NO_QUORUM:
-            return len(acceptors & writable) < quorum_size and names_absent_sites
-        case PauseCause.NO_EVIDENCE:
-            return len(continuous) < quorum_size and names_absent_sites
+        case PauseCause.NO_MAJORITY | PauseCause.NO_QUORUM | PauseCause.NO_EVIDENCE:
+            return names_absent_sites and not has_quorums(simulation, connected, writable)
         case PauseCause.NO_WEIGHTS:
             return _are_weights_missing(simulation, connected)
         case PauseCause.NO_TRAINER | PauseCause.SKIPPED_VISITS:
@@ -87,7 +81,7 @@ def _is_true(simulation: Simulation, connected: set[int], site: int, pause: Paus
         case PauseCause.NEEDS_RECOVERY:
             if simulation.manifest.generation > anchor.generation:
                 return simulation.manifest.started_generation < simulation.manifest.generation
-            return len(continuous) < quorum_size and _is_recovery_justified(simulation, site)
+            return not has_quorums(simulation, connected, list_members(simulation.manifest))
     return False
 
 
@@ -121,52 +115,11 @@ def _can_disk_prove_ancestor(disk: SimulatedDisk, anchor: Record, ancestor: Reco
 
 def _are_weights_missing(simulation: Simulation, connected: set[int]) -> bool:
     """Return whether no connected disk has the weights of a record that may be the newest."""
-    tails = [simulation.hosts[site].engine.replica.state.acceptor.chain.tail for site in connected]
-    newest_position = max(simulation.hosts[s].engine.replica.anchor.position for s in connected)
+    states = [simulation.hosts[site].engine.replica.state for site in connected]
+    newest_rank = max(state.anchor.rank for state in states)
     disks = [simulation.machines[site].disk for site in connected]
     return any(
         not any(has_synced_weights(disk, tail.weights_hash) for disk in disks)
-        for tail in tails
-        if tail.position >= newest_position
-    )
-
-
-def _is_recovery_justified(simulation: Simulation, site: int) -> bool:
-    """Too few acceptors can be continuous, and a member was removed, or one lost its state."""
-    hosts, machines = simulation.hosts, simulation.machines
-    anchor = hosts[site].engine.replica.anchor
-    members, committee = (
-        hosts[site].engine.context.topology.static_view.members,
-        anchor.child_acceptors,
-    )
-    holders = {
-        entry.record.next_holder.site
-        for member in members
-        for entry in hosts[member].engine.replica.latest.chain.entries
-        if entry.record.next_holder and entry.record.position >= anchor.position
-    }
-    known_sites = list_members(simulation, anchor)
-    if known_sites:
-        # A site that was added after `anchor` may hold a newer save too.
-        known_sites |= {
-            index
-            for manifest in simulation.manifests.values()
-            if manifest.serial > anchor.manifest_serial
-            for index, entry in enumerate(manifest.sites)
-            if not entry.removed and simulation.manifest.sites[index].removed
-        }
-    if not members >= holders | {voter.site for voter in committee} | known_sites:
-        return True
-    continuous = [
-        voter
-        for voter in committee
-        if hosts[voter.site].engine.context.voter == voter
-        and machines[voter.site].disk.continuity is Continuity.CONTINUOUS
-    ]
-    return len(continuous) <= len(committee) - get_required_vote_count(committee) and (
-        any(machines[voter.site].is_damaged_as(voter) for voter in committee)
-        or any(
-            machines[item].last_damage and hosts[item].engine.replica.state.identity.has_lost_state
-            for item in holders
-        )
+        for tail in (state.acceptor.chain.tail for state in states)
+        if tail.rank >= newest_rank
     )

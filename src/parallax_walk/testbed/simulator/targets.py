@@ -37,6 +37,8 @@ def resolve_target(simulation: Simulation, target: Target, holder: int | None) -
             return list(dict.fromkeys([holder] * random.randint(0, 1) + sites))
         case "three_acceptors":
             return random.sample(acceptors, min(3, len(acceptors)))
+        case "quorum":
+            return random.sample(acceptors, min(random.choice([4, 4, 5, 7]), len(acceptors)))
         case "two_regions":
             pair = {regions[random.choice(acceptors)] for _ in range(2)}
             return [site for site in all_sites if regions[site] in pair]

@@ -1,0 +1,51 @@
+"""The documented conditions under which the walk saves updates without an operator."""
+
+from collections.abc import Set
+
+from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.testbed.simulator.history import get_required_vote_count
+from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.thresholds import (
+    get_answer_count,
+    get_witness_count,
+    has_threshold,
+    list_members,
+    list_memberships,
+)
+
+
+def has_quorums(simulation: Simulation, connected: Set[int], writable: Set[int]) -> bool:
+    """Return whether the `writable` members can extend the newest certificate in `connected`."""
+    machines = simulation.machines
+    states = {site: host.engine.replica.state for site, host in simulation.hosts.items()}
+    anchor = max((states[site].anchor for site in connected), key=lambda record: record.rank)
+    committee, memberships = anchor.child_acceptors, list_memberships(anchor, simulation.manifest)
+    quorum_size = get_required_vote_count(committee)
+    if 2 * len(connected | writable) <= len(list_members(simulation.manifest)):
+        return False
+    counted = {site for site in writable if not states[site].identity.has_lost_state}
+    absent_count = sum(len(item) - get_answer_count(len(item)) for item in memberships)
+
+    can_replace = has_threshold(memberships, counted, get_answer_count)
+    if anchor.is_founding or not absent_count:
+        is_intact = all(
+            voter.site in writable and not machines[voter.site].is_damaged_as(voter)
+            for voter in committee
+        )
+        can_replace = all(item <= writable for item in memberships) and (can_replace or is_intact)
+
+    unfenced = {site for site in writable if not states[site].awaits_replacement}
+    acceptors = [voter for voter in committee if voter.site in unfenced]
+    continuous_count = sum(
+        states[voter.site].voter == voter
+        and machines[voter.site].disk.continuity is Continuity.CONTINUOUS
+        for voter in acceptors
+    )
+    can_certify = len(acceptors) >= quorum_size and continuous_count > len(committee) - quorum_size
+    can_rejoin = (
+        anchor.is_founding
+        or absent_count < quorum_size
+        or has_threshold(memberships[:1], counted & unfenced, get_witness_count)
+    )
+    can_witness = can_rejoin and has_threshold(memberships, unfenced, get_witness_count)
+    return can_replace or (can_certify and can_witness)

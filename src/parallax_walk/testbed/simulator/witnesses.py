@@ -1,0 +1,118 @@
+"""Checks the commit point against the bytes on the disks, and not against what the engines say."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from functools import lru_cache
+
+import msgspec
+
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.protocol.acceptor import AcceptorState
+from parallax_walk.protocol.records import INITIAL_BALLOT, Kind, Rank, Record
+from parallax_walk.protocol.rejoin import Identity
+from parallax_walk.protocol.state import WitnessState
+from parallax_walk.storage.layout import ACCEPTOR_KEY, IDENTITY_KEY, MANIFEST_KEY, WITNESS_KEY
+from parallax_walk.testbed.simulator import thresholds
+from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.history import History, get_required_vote_count
+from parallax_walk.testbed.simulator.machine import Machine
+
+# Most disks hold the same bytes.
+decode_witness_state = lru_cache(16)(msgspec.msgpack.Decoder(WitnessState).decode)
+_decode_identity = msgspec.msgpack.Decoder(Identity).decode
+
+
+class WitnessChecker:
+    def __init__(
+        self, history: History, machines: Sequence[Machine], manifests: Mapping[bytes, Manifest]
+    ) -> None:
+        self._history = history
+        self._machines = machines
+        self._manifests = manifests
+
+    def check_quorum(self, site: int, record: Record) -> None:
+        """Require a witness quorum for `record`. A disk that has been replaced since counts too."""
+        sites = {
+            machine.site
+            for machine in self._machines
+            for values in (machine.disk.synced_values, *(x.erased_values for x in machine.damages))
+            if self._is_witness(values, record)
+        }
+        memberships = self._list_memberships(record)
+        if not thresholds.has_threshold(memberships, sites, thresholds.get_witness_count):
+            raise ViolationError(
+                f"P2: site {site} takes slot {record.slot} as witnessed by {len(sites)} members"
+            )
+
+    def check_memberships(self, record: Record) -> None:
+        """The members of its manifest must count, and an old list must last until that is final."""
+        parent = self._history.proposed[record.parent_hash]
+        if self._list_memberships(record)[-1] != thresholds.list_members(self.get_manifest(record)):
+            raise ViolationError(f"P2: slot {record.slot} does not list its manifest's members")
+        if set(parent.memberships) <= set(record.memberships):
+            return
+        heads = self._history.witnessed_heads[record.generation]
+        if not any(record.memberships[0] in head.memberships for head in heads):
+            raise ViolationError(f"P2: slot {record.slot} drops a list of members too early")
+
+    def check_promise(self, site: int, stored: bytes, written: bytes) -> None:
+        old, new = decode_witness_state(stored), decode_witness_state(written)
+        before, after = old.acknowledged.anchor, new.acknowledged.anchor
+        is_acknowledged = after not in (before, new.witnessed.anchor)
+        if before.generation == after.generation and (
+            new.promised < old.promised
+            or after.rank < before.rank
+            or (is_acknowledged and after.configuration < old.promised)
+        ):
+            raise ViolationError(f"P1: member {site} broke its promise to {old.promised}")
+
+    def is_conflict_exempt(self, records: Sequence[Record]) -> bool:
+        """Return whether the documented number of disks forgot one of `records` unnoticed."""
+        if not records:
+            return False
+        ranks = {rank for item in records for rank in (item.rank, (*item.rank[:2], 0))}
+        parents = [self._history.proposed[item.parent_hash] for item in records]
+        limits = [
+            thresholds.get_rollback_limit(len(members))
+            for record in (*records, *parents)
+            for members in self._list_memberships(record)
+        ]
+        # At the start of a generation all other members may be empty, and only the acceptors know.
+        limits += [get_required_vote_count(x.child_acceptors) for x in parents if x.is_founding]
+        return sum(self._has_forgotten(item, ranks) for item in self._machines) >= min(limits)
+
+    def get_manifest(self, record: Record) -> Manifest:
+        serial = 1 if record.kind is Kind.GENESIS else record.manifest_serial
+        return next(item for item in self._manifests.values() if item.serial == serial)
+
+    def _list_memberships(self, record: Record) -> list[set[int]]:
+        return thresholds.list_memberships(record, self.get_manifest(record))
+
+    def _is_witness(self, values: Mapping[str, bytes], record: Record) -> bool:
+        if WITNESS_KEY not in values or _decode_identity(values[IDENTITY_KEY]).has_lost_state:
+            return False
+        acknowledged = decode_witness_state(values[WITNESS_KEY]).acknowledged.anchor
+        # A recovery overwrites the acknowledgment, which may still be on its way.
+        is_overwritten = acknowledged.generation > record.generation
+        return is_overwritten or self._history.is_ancestor(record, acknowledged)
+
+    def _has_forgotten(self, machine: Machine, ranks: Iterable[Rank]) -> bool:
+        known_rank = self._get_known_rank({})
+        for damage in machine.damages:
+            known_rank = max(known_rank, self._get_known_rank(damage.erased_values))
+            restored_rank = self._get_known_rank(damage.restored_values)
+            if damage.is_hidden and any(restored_rank < rank <= known_rank for rank in ranks):
+                return True
+        return False
+
+    def _get_known_rank(self, values: Mapping[str, bytes]) -> Rank:
+        """Return the highest fence, promise, acknowledgment or vote in `values`."""
+        manifest = self._manifests.get(values.get(MANIFEST_KEY, b""))
+        ranks = [(manifest.generation if manifest else 0, INITIAL_BALLOT, 0)]
+        if WITNESS_KEY in values:
+            state = decode_witness_state(values[WITNESS_KEY])
+            record = state.acknowledged.anchor
+            ranks += [record.rank, (record.generation, state.promised, 0)]
+        if ACCEPTOR_KEY in values:
+            acceptor = msgspec.msgpack.decode(values[ACCEPTOR_KEY], type=AcceptorState)
+            ranks.append(acceptor.chain.tail.rank)
+        return max(ranks)
