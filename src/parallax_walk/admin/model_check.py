@@ -1,17 +1,22 @@
-"""Loads the model for a first manifest, and proves that it trains and generates. Imports torch."""
+"""Loads the model for a command, and proves that it trains and generates. Imports torch."""
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
 
 from parallax_walk.adapter.weights import create_initial_weights
-from parallax_walk.config.model import BaseDtype, TrainingSettings
+from parallax_walk.config.model import BaseDtype, ModelSpec, TrainingSettings
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.inference.generation import warm_up_generation
 from parallax_walk.model.adapter_model import AdapterModel
-from parallax_walk.model.pinning import pin_model
+from parallax_walk.model.pinning import add_file_hashes, pin_model
+from parallax_walk.model.probes import ModelMismatchError
 from parallax_walk.model.spec import TINY_MODEL_NAME, create_tiny_model_spec
 from parallax_walk.training.batches import create_batch
 from parallax_walk.training.privacy.clipping import RowClipper
+from parallax_walk.training.probes import compute_probes, verify_inference, verify_training
 from parallax_walk.training.visit import VisitState
 
 _TINY_ADAPTER_MB = 0.5
@@ -27,30 +32,74 @@ def load_checked_model(
     dtype: BaseDtype | None = None,
     revision: str | None = None,
 ) -> AdapterModel:
-    """Return the model after a plain step, a private step and a completion have succeeded."""
+    """Return the model with its probes, after both kinds of step and a completion succeeded."""
     options = (rank, alpha, target_modules, dtype, revision)
     if name == TINY_MODEL_NAME and any(option is not None for option in options):
         raise ConfigurationError(
             f"{name} takes none of --rank, --alpha, --target-module, --dtype and --revision"
         )
-    stage = "loading"
-    try:
+    with _report_errors(name, "loading"):
         if name == TINY_MODEL_NAME:
             model = AdapterModel(create_tiny_model_spec(_TINY_ADAPTER_MB), WorkerConfig())
         else:
             model = pin_model(name, rank or 8, alpha, target_modules, dtype or "float32", revision)
-        stage = "a completion"
+    with _report_errors(name, "a completion"):
         warm_up_generation(model)
-        stage = "a training step"
+    with _report_errors(name, "a training step"):
         _run_steps(model, settings)
+    _pin_probes(model)
+    return model
+
+
+def update_model_pins(
+    spec: ModelSpec, model_directory: str | None, replaces_probes: bool
+) -> ModelSpec:
+    """Return `spec` with all file hashes and with probes. Existing ones must match this machine."""
+    if spec.tiny is None:
+        spec = add_file_hashes(spec, model_directory)
+    if replaces_probes:
+        spec = replace(spec, probes=None)
+    with _report_errors(spec.name, "loading"):
+        model = AdapterModel(spec, WorkerConfig(model_directory=model_directory))
+    try:
+        _pin_probes(model)
+    except ModelMismatchError as error:
+        if spec.probes is None:
+            raise
+        raise ConfigurationError(
+            f"{error}. To require this machine's results of all sites, pass --replace-probes"
+        ) from None
+    return model.spec
+
+
+def verify_site_model(spec: ModelSpec, config: WorkerConfig, is_trainer: bool) -> None:
+    """Run the probes that the site's workers run at their start."""
+    with _report_errors(spec.name, "loading"):
+        model = AdapterModel(spec, config)
+    with _report_errors(spec.name, "its probes"):
+        verify_inference(model)
+        if is_trainer:
+            verify_training(model)
+
+
+def _pin_probes(model: AdapterModel) -> None:
+    with _report_errors(model.spec.name, "its probes"):
+        verify_inference(model)
+        verify_training(model)
+    model.spec = replace(model.spec, probes=model.spec.probes or compute_probes(model))
+
+
+@contextlib.contextmanager
+def _report_errors(model_name: str, stage: str) -> Iterator[None]:
+    try:
+        yield
     except ParallaxError:
         raise
     except Exception as error:
         # No note has been read, so the library's message is safe to report.
         raise ConfigurationError(
-            f"model {name} fails in {stage} with {type(error).__name__}: {error}"
+            f"model {model_name} fails in {stage} with {type(error).__name__}: {error}"
         ) from error
-    return model
 
 
 def _run_steps(model: AdapterModel, settings: TrainingSettings) -> None:

@@ -235,7 +235,7 @@ def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = 
         revoke_certificates(
             kept, incoming.revoked_certificate_serials, incoming.revoked_public_keys
         ),
-        model=replace(kept.model, file_hashes=incoming.model.file_hashes | kept.model.file_hashes),
+        model=kept.model.merge_pins(incoming.model).merge_pins(kept.model),
         sites=sites,
         links=links,
         generation=generation,

@@ -193,17 +193,22 @@ def set_settings(
 
 def pin_model_files(
     model_directory: ModelDirectoryOption = None,
+    replaces_probes: Annotated[
+        bool,
+        typer.Option("--replace-probes", help="Require this machine's results of all sites."),
+    ] = False,
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
-    """Add the hashes of model files that the manifest lacks. Restart the nodes after the push."""
+    """Add the model's probes and file hashes, if the manifest lacks them."""
     from msgspec.structs import replace
 
-    from parallax_walk.model.pinning import add_file_hashes
+    from parallax_walk.admin.model_check import update_model_pins
 
     authority = open_authority(authority_directory)
     manifest = authority.load_manifest()
-    model = add_file_hashes(manifest.model, str(model_directory) if model_directory else None)
+    directory = str(model_directory) if model_directory else None
+    model = update_model_pins(manifest.model, directory, replaces_probes)
     sign_change(authority, replace(manifest, model=model), as_json)
 
 

@@ -5,8 +5,6 @@ descendant from a manifest that another copy of the authority signed. See
 journal/manifest-lineage.md.
 """
 
-from msgspec.structs import replace
-
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ConfigurationError
 
@@ -53,8 +51,7 @@ def check_successor(old: Manifest, new: Manifest) -> None:
     """Raise ConfigurationError unless `new` may replace `old`. Serials may be skipped."""
     if new.genesis != old.genesis:
         raise ConfigurationError("the manifest has another genesis record")
-    # The hash of a further file may be added.
-    if new.model != replace(old.model, file_hashes=new.model.file_hashes | old.model.file_hashes):
+    if new.model != old.model.merge_pins(new.model):
         raise ConfigurationError("the manifest changes the model, which is fixed at genesis")
     if has_diverged(old, new):
         raise ConfigurationError(describe_conflict(old, new))

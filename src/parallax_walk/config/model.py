@@ -1,6 +1,7 @@
 """The base model, the adapter layout and the training settings that all sites share."""
 
 import math
+from datetime import date
 from typing import Literal
 
 import msgspec
@@ -22,6 +23,7 @@ _CALIBRATED_BATCH_SIZE = 512
 # A new adapter tolerates little delay, so "auto" starts at depth 0. In this many steps it adds at
 # most the sites that the delay tolerance allows at the full rate.
 _DEPTH_RAMP_STEP_COUNT = 160
+DEFAULT_TEMPLATE_DATE = date(2027, 1, 1)
 
 LookaheadDepth = int | Literal["auto"]
 # "nf4" stores the linear layers in bitsandbytes' 4-bit format and computes in bfloat16.
@@ -53,8 +55,25 @@ class TinyArchitecture(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     head_count: int
 
 
+class ProbeValues(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    values: tuple[float, ...]
+    # The largest mean absolute difference from `values` that rounding explains.
+    tolerance: float
+
+
+class ModelProbes(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What the authority's machine computed on public texts. Each site must reproduce it."""
+
+    # That machine's releases, as arguments of `pip install`.
+    libraries: str
+    token_hashes: dict[str, str]
+    logprobs: ProbeValues
+    # Random projections of the adapter's gradient.
+    gradient: ProbeValues
+
+
 class ModelSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The base model and the LoRA adapter on it. Fixed at genesis.
+    """The base model and the LoRA adapter on it. Only hashes and probes change after genesis.
 
     `name` is a Hugging Face name or a directory, unless `tiny` is set. The flat weight array is
     the concatenation of `tensors`, each in row-major order.
@@ -73,10 +92,18 @@ class ModelSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # BLAKE3 digests, in hexadecimal, of the weight, configuration and tokenizer files by name.
     file_hashes: dict[str, str] = {}
     tiny: TinyArchitecture | None = None
+    # What a chat template gets as the current date, at every site and on every day.
+    template_date: date = DEFAULT_TEMPLATE_DATE
+    probes: ModelProbes | None = None
 
     @property
     def parameter_count(self) -> int:
         return sum(tensor.size for tensor in self.tensors)
+
+    def merge_pins(self, other: "ModelSpec") -> "ModelSpec":
+        """Return this model with the further file hashes of `other`, and its probes if any."""
+        hashes, probes = other.file_hashes | self.file_hashes, other.probes or self.probes
+        return msgspec.structs.replace(self, file_hashes=hashes, probes=probes)
 
 
 class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

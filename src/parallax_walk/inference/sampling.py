@@ -9,6 +9,9 @@ import transformers
 from parallax_walk.model.adapter_model import AdapterModel
 
 _MIN_TEMPERATURE = 1e-6
+# Probabilities are summed as integer multiples of the inverse of this. A floating-point `cumsum`
+# depends on the order of its terms, which on a GPU varies from call to call.
+_PROBABILITY_SCALE = 2.0**48
 
 
 def create_logits_processors(model: AdapterModel, prompt_length: int, max_tokens: int) -> list[Any]:
@@ -51,10 +54,11 @@ def sample_tokens(
     temperatures, top_p, draws = torch.tensor(parameters, device=logits.device).split(1, dim=1)
     shifted = logits - logits.amax(1, keepdim=True)
     probabilities = (shifted / temperatures.clamp(_MIN_TEMPERATURE, 1e6)).softmax(1)
+    weights = probabilities.mul_(_PROBABILITY_SCALE).long()
     if (rows := (top_p[:, 0] < 1).nonzero()[:, 0]).numel():
-        ranked, order = probabilities[rows].sort(1, descending=True)
-        ranked[ranked.cumsum(1) - ranked > top_p[rows]] = 0
-        probabilities[rows] = torch.empty_like(ranked).scatter_(1, order, ranked)
-    cumulative = probabilities.cumsum(1)
-    sampled = torch.searchsorted(cumulative, draws * cumulative[:, -1:])
+        ranked, order = weights[rows].sort(dim=1, descending=True, stable=True)
+        ranked[ranked.cumsum(1) - ranked > (top_p[rows] * _PROBABILITY_SCALE).long()] = 0
+        weights[rows] = torch.empty_like(ranked).scatter_(1, order, ranked)
+    cumulative = weights.cumsum(1)
+    sampled = torch.searchsorted(cumulative, (draws.double() * cumulative[:, -1:]).ceil().long())
     return torch.where(temperatures > 0, sampled, logits.argmax(1, keepdim=True))[:, 0]

@@ -24,6 +24,10 @@ _DEFAULT_CONTEXT_LENGTH = 2048
 # vary. Both read the limit at their first product. See journal/private-step-speed.md.
 for _name in ("ONEDNN_PRIMITIVE_CACHE_CAPACITY", "LRU_CACHE_CAPACITY"):
     os.environ.setdefault(_name, "64")
+# cuDNN's attention corrupts batched completions and gives NaN gradients on some GPUs (pytorch
+# issues 193893 and 196678). Its convolutions would round float32 operands to 10 bits.
+torch.backends.cuda.enable_cudnn_sdp(False)
+torch.backends.cudnn.allow_tf32 = False
 
 
 class AdapterModel:

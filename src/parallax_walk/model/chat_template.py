@@ -6,6 +6,7 @@ A template is an arbitrary program, so its behavior is observed on placeholder m
 import functools
 import re
 from collections.abc import Sequence
+from datetime import UTC, date, datetime, time
 from typing import Any, NamedTuple
 
 from parallax_walk.errors import ConfigurationError
@@ -15,6 +16,14 @@ from parallax_walk.model.tokenizer import join_messages
 _REASONING_START, _REASONING_END = "<think>", "</think>"
 _INSTRUCTION_ROLES = ("system", "developer")
 _QUESTION, _ANSWER, _NEXT_QUESTION = (f"placeholder{index}x" for index in range(3))
+_DATE_DIRECTIVE_PATTERN = re.compile("%[-_0^]?[A-Za-z]")
+# Shadows the function that reads the clock. transformers passes only data to a template.
+_DATE_MACRO = (
+    "{% macro strftime_now(format) %}{% set date = namespace(text=format) %}"
+    "{% for directive, value in date_directives %}"
+    "{% set date.text = date.text.replace(directive, value) %}"
+    "{% endfor %}{{ date.text }}{% endmacro +%}"
+)
 
 
 class AnswerFrame(NamedTuple):
@@ -42,8 +51,9 @@ class AnswerFrame(NamedTuple):
 
 
 class ChatTemplate:
-    def __init__(self, tokenizer: Any) -> None:
+    def __init__(self, tokenizer: Any, current_date: date) -> None:
         self._tokenizer = tokenizer
+        self._current_time = datetime.combine(current_date, time(), UTC)
         self._find_rejection = functools.lru_cache(maxsize=256)(self._probe_roles)
         # Some multimodal templates render a string as nothing, and need a list of parts.
         self._needs_parts = False
@@ -118,6 +128,15 @@ class ChatTemplate:
         role = next((message.role for message in messages if message.content not in text), None)
         return role and f"the chat template omits a message with the role {role}"
 
+    @functools.cached_property
+    def _date_options(self) -> dict[str, Any]:
+        template = self._tokenizer.get_chat_template()
+        if "strftime_now" not in template:
+            return {}
+        directives = dict.fromkeys(_DATE_DIRECTIVE_PATTERN.findall(template))
+        values = [(item, self._current_time.strftime(item)) for item in directives]
+        return {"chat_template": _DATE_MACRO + template, "date_directives": values}
+
     def _render_messages(self, messages: Sequence[ChatMessage], is_prompt: bool) -> str:
         items = [
             {
@@ -131,7 +150,10 @@ class ChatTemplate:
         ]
         try:
             return self._tokenizer.apply_chat_template(
-                items, add_generation_prompt=is_prompt, tokenize=False
+                items,
+                add_generation_prompt=is_prompt,
+                tokenize=False,
+                **self._date_options,
             )
         except Exception as error:
             # Besides Jinja's own errors, a template can raise any that a Python expression can.

@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Sequence
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
 import torch
 from msgspec.structs import replace
 from safetensors import SafetensorError
+from transformers import AutoConfig
 from transformers.pytorch_utils import Conv1D
 
 from parallax_walk.config.model import BaseDtype, ModelSpec
@@ -17,7 +19,9 @@ from parallax_walk.model.adapter_model import AdapterModel, select_device
 from parallax_walk.model.files import compute_file_hashes, find_model_directory, verify_file_hashes
 from parallax_walk.model.lora import describe_factors
 from parallax_walk.model.pretrained import (
+    DEQUANTIZED_METHODS,
     PretrainedTokenizer,
+    get_quantization_method,
     list_tokenizer_files,
     load_checkpoint,
 )
@@ -52,10 +56,11 @@ def pin_model(
         raise ConfigurationError(
             f"{spec.name} has no model.safetensors; pickled weights are not loaded"
         )
-    spec = replace(spec, file_hashes=file_hashes)
+    spec = replace(spec, file_hashes=file_hashes, template_date=datetime.now(UTC).date())
     config = WorkerConfig()
     device = select_device(config.device)
     try:
+        _check_quantization(spec, AutoConfig.from_pretrained(directory, trust_remote_code=False))
         model, tokenizer = load_checkpoint(spec, directory, device)
     except (OSError, ValueError, SafetensorError) as error:
         summary = str(error).partition("\n")[0]
@@ -95,6 +100,20 @@ def add_file_hashes(spec: ModelSpec, model_directory: str | None) -> ModelSpec:
     hashes = compute_file_hashes(directory, list_tokenizer_files(directory)) | spec.file_hashes
     verify_file_hashes(directory, hashes)
     return replace(spec, file_hashes=hashes)
+
+
+def _check_quantization(spec: ModelSpec, config: Any) -> None:
+    method = get_quantization_method(config)
+    if method in DEQUANTIZED_METHODS and spec.dtype == "nf4":
+        raise ConfigurationError(
+            f"{spec.name} is quantized with {method}, which cannot be converted to nf4; "
+            "use --dtype bfloat16, or the model's 16-bit checkpoint"
+        )
+    if method not in (None, "bitsandbytes", *DEQUANTIZED_METHODS):
+        raise ConfigurationError(
+            f"{spec.name} is quantized with {method}, whose kernels depend on each site's device; "
+            "use the model's 16-bit checkpoint, with --dtype nf4 to save memory"
+        )
 
 
 def _check_tokenizer(spec: ModelSpec, model: Any, tokenizer: PretrainedTokenizer) -> None:

@@ -3,6 +3,7 @@
 import importlib.util
 import re
 from collections.abc import Sequence
+from datetime import date
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +20,7 @@ from transformers import (
 )
 from transformers.convert_slow_tokenizer import bytes_to_unicode
 
-from parallax_walk.config.model import ModelSpec
+from parallax_walk.config.model import DEFAULT_TEMPLATE_DATE, ModelSpec
 from parallax_walk.config.quantization import NF4_OPTIONS
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import ChatMessage
@@ -33,6 +34,8 @@ from parallax_walk.model.files import (
 from parallax_walk.model.hub_kernels import disable_hub_kernels
 from parallax_walk.model.tokenizer import decode_continuation, encode_continuation, join_messages
 
+# transformers would dequantize these on a CPU, but on a new GPU use kernels that cannot train.
+DEQUANTIZED_METHODS = ("fp8", "mxfp4")
 _BYTE_FALLBACK_PATTERN = re.compile("<0x([0-9A-F]{2})>")
 # The alphabet in which byte-level BPE writes its tokens.
 _BYTES_BY_CHARACTER = {character: byte for byte, character in bytes_to_unicode().items()}
@@ -41,7 +44,12 @@ _BYTES_BY_CHARACTER = {character: byte for byte, character in bytes_to_unicode()
 class PretrainedTokenizer:
     """Needs no pad token: padding is identified by position, never by token id."""
 
-    def __init__(self, directory: Path, generation_stop_tokens: int | list[int] | None) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        generation_stop_tokens: int | list[int] | None,
+        template_date: date = DEFAULT_TEMPLATE_DATE,
+    ) -> None:
         try:
             self._tokenizer: Any = AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
         except TypeError:
@@ -72,7 +80,7 @@ class PretrainedTokenizer:
         self.has_chat_template = bool(self._tokenizer.chat_template)
         self._answer_frame = None
         if self.has_chat_template:
-            self._template = ChatTemplate(self._tokenizer)
+            self._template = ChatTemplate(self._tokenizer, template_date)
             stop_texts = list(filter(None, map(self._get_piece, stop_tokens)))
             self._answer_frame = self._template.find_answer_frame(stop_texts)
         if self._answer_frame is not None:
@@ -195,7 +203,9 @@ def load_tokenizer(spec: ModelSpec, directory: Path) -> PretrainedTokenizer:
         else:
             config = AutoConfig.from_pretrained(pinned_directory, trust_remote_code=False)
             generation_config = GenerationConfig.from_model_config(config)
-        return PretrainedTokenizer(pinned_directory, generation_config.eos_token_id)
+        return PretrainedTokenizer(
+            pinned_directory, generation_config.eos_token_id, spec.template_date
+        )
 
 
 def load_checkpoint(
@@ -211,8 +221,11 @@ def _load_directory(
 ) -> tuple[Any, PretrainedTokenizer]:
     disable_hub_kernels()
     config = AutoConfig.from_pretrained(directory, trust_remote_code=False)
+    if get_quantization_method(config) in DEQUANTIZED_METHODS:
+        _get_quantization_options(config)["dequantize"] = True
     model, loading_info = _select_model_class(config).from_pretrained(
         directory,
+        config=config,
         use_safetensors=True,
         trust_remote_code=False,
         output_loading_info=True,
@@ -234,7 +247,20 @@ def _load_directory(
         # that has no backward pass.
         if hasattr(layer, "support_avx512bf16_for_cpu"):
             layer.support_avx512bf16_for_cpu = False
-    return model.eval(), PretrainedTokenizer(directory, model.generation_config.eos_token_id)
+    stop_tokens = model.generation_config.eos_token_id
+    return model.eval(), PretrainedTokenizer(directory, stop_tokens, spec.template_date)
+
+
+def get_quantization_method(config: Any) -> str | None:
+    """Return the method with which the checkpoint's publisher has quantized it."""
+    options = _get_quantization_options(config)
+    # Early checkpoints of bitsandbytes name no method.
+    return options.get("quant_method", "bitsandbytes") if options else None
+
+
+def _get_quantization_options(config: Any) -> dict[str, Any]:
+    parts = (config, config.get_text_config())
+    return next(filter(None, (getattr(part, "quantization_config", None) for part in parts)), {})
 
 
 def _select_model_class(config: Any) -> Any:

@@ -116,8 +116,7 @@ class AsyncioHost:
         logger.log(LOG_LEVELS[event.severity], event.name, extra={"fields": event.get_fields()})
 
     def apply_manifest(self, manifest: Manifest) -> None:
-        # A worker that lacked the hash of a model file gets it at its next start.
         for client in self.worker_clients:
-            client.model = manifest.model
+            client.update_model(manifest.model)
         self.trainer.apply_manifest(manifest)
         self.clock.call_later(0, lambda: self.links.update_manifest(manifest))

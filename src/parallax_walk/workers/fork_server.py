@@ -1,5 +1,6 @@
 """Forks workers from one preloaded model, so that many nodes on a machine share its memory."""
 
+import contextlib
 import gc
 import os
 import select
@@ -10,7 +11,7 @@ from pathlib import Path
 
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.worker_config import WorkerConfig
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import ConfigurationError, WorkerError
 from parallax_walk.workers.allocator import release_free_memory
 
 
@@ -33,10 +34,14 @@ def run_fork_server(
     from parallax_walk.model.adapter_model import AdapterModel
     from parallax_walk.training.privacy.step import create_clipper
     from parallax_walk.training.visit import warm_up_training
-    from parallax_walk.workers.main import serve_connection
+    from parallax_walk.workers.main import serve_connection, verify_model
 
     config = WorkerConfig(device="cpu", thread_count=1, model_directory=model_directory)
     preloaded = AdapterModel(model, config)
+    for role in ("trainer", "inference"):
+        # Each worker repeats a failed probe, and reports it to its node.
+        with contextlib.suppress(WorkerError):
+            verify_model(preloaded, role)
     warm_up_training(preloaded, settings)
     warm_up_generation(preloaded)
     if settings.privacy.enabled:

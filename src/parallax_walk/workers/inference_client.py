@@ -66,6 +66,7 @@ class _Session:
         wait_for_slice: Callable[[], Awaitable[None]] | None,
     ) -> None:
         self.error: str | None = None
+        self.has_loaded = False
         self.streams: dict[int, _Stream] = {}
         self.connection = WorkerConnection(
             config, model, "inference", self._handle_message, self._handle_failure, wait_for_slice
@@ -102,6 +103,7 @@ class _Session:
     def _handle_message(self, message: Message) -> None:
         self._silent_check_count = 0
         if isinstance(message, Readiness):
+            self.has_loaded = True
             self._check_progress()
         elif isinstance(message, VersionLoaded):
             self._load_finished.set()
@@ -152,19 +154,35 @@ class InferenceClient:
         self._config = config
         self.model = model
         self._session: _Session | None = None
+        # Why the previous worker did not load. It holds until another one does.
+        self._load_error: str | None = None
         self._request_ids = itertools.count(1)
         self._release_timer: asyncio.TimerHandle | None = None
         self._is_closed = False
 
     async def start(self) -> None:
         """Start loading the model, unless a fork server holds it already."""
+        self._preload_worker()
+
+    def _preload_worker(self) -> None:
         if self._config.worker.fork_server_socket is None:
             # The first request starts the worker again, and reports the error.
             with contextlib.suppress(WorkerError):
                 self._session = _Session(self._config, self.model, self.wait_for_slice)
 
+    def update_model(self, model: ModelSpec) -> None:
+        """Call with each new manifest. A worker that has not passed its probes is replaced."""
+        if model != self.model:
+            self.model = model
+            if self._session is not None and not self._is_closed:
+                session = self._session
+                self._preload_worker()
+                session.connection.fail("the inference worker restarts with the new manifest")
+
     def get_error(self) -> str | None:
         session = self._session
+        if session is not None and not session.has_loaded:
+            return session.error or self._load_error
         if session is None or session.error is not None or not session.get_silence_s():
             return None
         return (
@@ -225,6 +243,7 @@ class InferenceClient:
         if self._is_closed:
             raise WorkerError("the inference client is closed")
         if self._session is None or self._session.error is not None:
+            self._load_error = self.get_error()
             self._session = _Session(self._config, self.model, self.wait_for_slice)
         session, request_id = self._session, next(self._request_ids)
         stream = session.streams[request_id] = _Stream({item.weights_hash for item in versions})
@@ -251,6 +270,6 @@ class InferenceClient:
             self._release_timer = loop.call_later(IDLE_TIMEOUT_S, self._release_worker)
 
     def _release_worker(self) -> None:
-        if self._session is not None and not self._session.streams:
+        if self._session is not None and not (self._session.streams or self._session.error):
             self._session.connection.fail("the inference worker was released")
             self._session = None

@@ -1,6 +1,7 @@
 """The entry point of a worker process. A spawned worker's standard input is its connection."""
 
 import ctypes
+import functools
 import os
 import signal
 import socket
@@ -8,12 +9,14 @@ import socket
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.core_dumps import disable_core_dumps
+from parallax_walk.training.probes import verify_inference, verify_training
 from parallax_walk.workers.allocator import configure_allocator
 from parallax_walk.workers.channel import WorkerChannel, describe_exception
 from parallax_walk.workers.inference_worker import InferenceWorker
 from parallax_walk.workers.messages import (
     Hello,
     Readiness,
+    Role,
     Started,
     get_pid_namespace,
 )
@@ -40,6 +43,7 @@ def serve_connection(connection: socket.socket, preloaded: AdapterModel | None) 
         if hello.role == "inference":
             os.nice(_INFERENCE_NICENESS)
         model = _get_model(hello, preloaded)
+        verify_model(model, hello.role)
         buffer = WeightBuffer(descriptors[0], hello.model.parameter_count)
         worker_type = TrainerWorker if hello.role == "trainer" else InferenceWorker
         worker = worker_type(channel, buffer, model, hello)
@@ -50,6 +54,14 @@ def serve_connection(connection: socket.socket, preloaded: AdapterModel | None) 
         # The node needs this process to exist until it has read the error.
         while True:
             channel.receive()
+
+
+@functools.cache
+def verify_model(model: AdapterModel, role: Role) -> None:
+    """Raise ModelMismatchError if a probe fails. Forked workers inherit a cached success."""
+    # Only test clusters have the built-in model without probes, at sizes that would take long.
+    if model.spec.probes is not None or model.spec.tiny is None:
+        (verify_training if role == "trainer" else verify_inference)(model)
 
 
 def _get_model(hello: Hello, preloaded: AdapterModel | None) -> AdapterModel:
