@@ -114,13 +114,15 @@ def run_checks(config_file: Path) -> Iterator[Check]:
     if not (config.participation.trains and manifest.training.privacy.enabled):
         budget_fix = "make the directory of notes.privacy_budget_file writable by the node's user"
         yield _run_check("budget", budget_fix, _check_budget_directory, config)
-    model_fix = "copy the consortium's base model, and set worker.model_directory to it"
-    model_check = _run_check("model", model_fix, _check_model, config, manifest)
-    yield model_check
-    if config.participation.trains and "failed" not in (notes_check.status, model_check.status):
-        yield _run_check("examples", _NOTES_FIX, _check_examples, config, manifest)
     device_fix = "correct worker.device, or install the GPU driver and a CUDA build of torch"
-    yield _run_check("device", device_fix, _check_device, config)
+    device_check = _run_check("device", device_fix, _check_device, config)
+    yield device_check
+    if device_check.status != "failed":
+        model_fix = "copy the consortium's base model, and set worker.model_directory to it"
+        model_check = _run_check("model", model_fix, _check_model, config, manifest)
+        yield model_check
+        if config.participation.trains and "failed" not in (notes_check.status, model_check.status):
+            yield _run_check("examples", _NOTES_FIX, _check_examples, config, manifest)
     if config.participation.trains:
         yield from _run_training_checks(config, manifest, notes_check.status != "failed")
     # Every node loads the enrolment file, also one that does not train.
@@ -297,19 +299,22 @@ def _check_access(paths: list[Path], mode: int) -> None:
             raise _CheckError(f"this user cannot {action} {path}", fix)
 
 
-def _check_model(config: NodeConfig, manifest: Manifest) -> str:
-    if manifest.model.tiny is not None:
-        return f"{manifest.model.name} is built in"
-    from parallax_walk.model.files import find_model_directory, verify_file_hashes
-    from parallax_walk.model.pretrained import load_tokenizer
+def _check_model(config: NodeConfig, manifest: Manifest) -> Check | str:
+    from parallax_walk.admin.model_check import verify_site_model
+    from parallax_walk.model.probes import ModelMismatchError
 
-    directory = find_model_directory(manifest.model, config.worker.model_directory)
-    verify_file_hashes(directory, manifest.model.file_hashes)
+    model = manifest.model
     try:
-        load_tokenizer(manifest.model, directory)
-    except (ImportError, ValueError) as error:
-        raise ConfigurationError(f"the tokenizer in {directory} does not load: {error}") from None
-    return f"{directory} matches the manifest's {len(manifest.model.file_hashes)} file hashes"
+        verify_site_model(model, config.worker, config.participation.trains)
+    except ModelMismatchError as error:
+        raise _CheckError(error.cause, error.fix) from None
+    if model.tiny is not None:
+        return f"{model.name} is built in"
+    detail = f"{model.name} matches the manifest's {len(model.file_hashes)} file hashes"
+    if model.probes is None:
+        fix = "ask the authority to run `parallax consortium pin-model`"
+        return Check("model", "warning", f"{detail}, but no probes pin its results", fix)
+    return f"{detail} and its probes"
 
 
 def _check_examples(config: NodeConfig, manifest: Manifest) -> Check | str:

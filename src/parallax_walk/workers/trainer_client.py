@@ -79,6 +79,13 @@ class TrainerClient:
         """Start loading the worker, and return at once."""
         self._start_worker()
 
+    def update_model(self, model: ModelSpec) -> None:
+        """Call with each new manifest. A worker that has not passed its probes is replaced."""
+        if model != self.model:
+            self.model = model
+            if self._runner is not None:
+                self._runner.connection.fail("the trainer worker restarts with the new manifest")
+
     def update_settings(self, settings: TrainingSettings) -> None:
         """Call with each new manifest. Other privacy settings can make a spent budget usable."""
         self._privacy = settings.privacy
