@@ -36,7 +36,7 @@ def open_site_budget(config: NodeConfig, manifest: Manifest) -> PrivacyBudget:
 def check_budget_files(config: NodeConfig, manifest: Manifest) -> BudgetStatus:
     """Return the status, or raise if the node could not write the budget file or a copy."""
     budget = open_site_budget(config, manifest)
-    for path in (budget.path, *map(Path, config.notes.privacy_budget_copies)):
+    for path in (budget.path, *map(Path, config.notes.privacy_budget_copies), *budget.shared.paths):
         probe = threading.Thread(target=_probe_file, args=(path,), daemon=True)
         probe.start()
         probe.join(FILE_TIMEOUT_S)

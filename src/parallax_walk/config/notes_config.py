@@ -26,3 +26,5 @@ class NotesConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     privacy_budget_file: str = "privacy-budget.sqlite"
     # Absolute paths of further copies, as on a network share. A node adds two local ones.
     privacy_budget_copies: tuple[str, ...] = ()
+    # Names this site and consortium in the directory's spending file. The node always sets it.
+    enrolment_id: str = ""

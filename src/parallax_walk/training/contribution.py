@@ -62,6 +62,9 @@ class BudgetStatus(msgspec.Struct, frozen=True):
     epsilon_limit: float
     # Why the spending is unknown. The site then neither trains nor reports.
     error: str | None = None
+    # The part of `spent_share` that other enrolments spent on the same notes, and their files.
+    other_spent_share: float = 0.0
+    other_budget_files: tuple[str, ...] = ()
 
     def describe_spending(self) -> str:
         if self.error or self.epsilon is None:
@@ -72,10 +75,14 @@ class BudgetStatus(msgspec.Struct, frozen=True):
                 f"epsilon {self.epsilon:.2f} is a loose bound under the current limit of "
                 f"{self.epsilon_limit:g}, and each release was within the limit of its time"
             )
-        return (
+        text = (
             f"{self.spent_share:.1%} of the budget is spent: {epsilon}; "
             f"{self.held_out_spent_share:.1%} of the held-out budget"
         )
+        if self.other_spent_share:
+            names = ", ".join(self.other_budget_files)
+            text += f"; other uses of these notes account for {self.other_spent_share:.1%}: {names}"
+        return text
 
 
 def describe_plain_visit(settings: TrainingSettings, note_count: int) -> Contribution:

@@ -1,0 +1,43 @@
+# The budget follows the notes
+
+## Problem
+
+The budget file is beside `node.toml`, and a second task is a second consortium with its own `node.toml`. Two consortia on one
+notes directory spent 99% and 69% of epsilon 8, and `doctor` passed. A site that was restored and then enrolled anew also
+started from its backup's total, because the members that knew better belong to the old consortium.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Move the budget file into the notes directory | The file also has one consortium's data position, runs and declarations. Two nodes would each take the other's charges for a restore, and announce them to their own members. A restore of the notes alone would roll the budget back |
+| Bind the directory to one budget file, and refuse all others | Safe, but a hospital could never run a second task with what the first has left |
+| A registry per user, keyed by the notes' digest key | It misses a second node under another user or in a container, which is the usual way to run two |
+| **One total per enrolment in the notes directory** | Chosen. It needs only one number per split and order from the budget file, whatever that file's format |
+
+## What the chosen design had to solve
+
+**Copies.** A copy has a snapshot of the entries, and both sides would spend the rest. The file therefore names its primary
+directory, and a copy uses that directory's lock and file while it can. `data prepare` writes the empty file, so this also holds
+for a copy made before the first use.
+
+**Outdated entries.** Without the original, a move, a copy and a restore give the same bytes. The lock file holds the inode and ctime of
+the spending file, which none of them reproduces, and on a mismatch all entries are unconfirmed. An enrolment never waits for its
+own entry, because its consortium already restores that spending. So a site with one task notices nothing, and only a second use fails closed.
+
+- The first idea was the identity of the lock file alone. `rsync` restores in place and skips an unchanged lock file, so that missed it.
+- The identity is known only after the rename, so a crash in between looked like a restore. The lock file now names itself during the write.
+- A disk image keeps inodes and ctimes, but changes the boot id. Requiring the current boot id at every charge would stop a second task at the
+  first reboot after the first task had finished. It is required only when an enrolment first appears.
+
+**The same budget file in a new consortium.** Its total includes the old enrolment's, so the sum would count it twice. Matching entries by
+the file's path fails for two containers with equal paths. The copy beside the budget file names the enrolment that last used it, and that entry
+keeps only what the file has lost since.
+
+**Different limits.** A Rényi cost bounds lower orders only. The node stores its costs at all orders up to 16, which covers every epsilon from 2 at the
+default delta. A worker's charge stores only the orders in use, to keep its cost low.
+
+## What cannot be detected
+
+Two imports of one export into unrelated directories, for two nodes, share no file. They are indistinguishable from two hospitals, and
+a shared identifier of patients would itself be a leak. The same holds for a copy on another machine that predates every entry. The manual lists these cases.

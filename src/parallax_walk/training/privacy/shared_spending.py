@@ -1,0 +1,245 @@
+"""One privacy budget for all enrolments that use the same notes. This module does not import torch.
+
+See journal/budget-follows-notes.md.
+"""
+
+import contextlib
+import time
+from collections.abc import Iterator, Mapping
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from parallax_walk.errors import PrivacyBudgetError
+from parallax_walk.notes.corpus import SPLITS, Split
+from parallax_walk.storage.continuity import KERNEL_BOOT_ID_PATH
+from parallax_walk.storage.spending_file import SpendingEntry, SpendingFile
+from parallax_walk.training.privacy.accountant import RenyiFilter
+from parallax_walk.training.privacy.history import UNBOUNDED_COST, History
+from parallax_walk.training.privacy.plan import create_budget_error
+
+_COPY_SUFFIX = ".notes.json"
+# At the default delta, every epsilon from 2 up selects an order of at most this.
+_MAX_PRECOMPUTED_ORDER = 16
+
+Entries = dict[str, SpendingEntry]
+
+
+class OtherSpending(NamedTuple):
+    """What the other enrolments have spent, in the unit of `RenyiFilter.limit`."""
+
+    costs: dict[Split, float]
+    # Their budget files.
+    budget_files: tuple[str, ...] = ()
+    # Why `costs` may be too low. Nothing may be released then.
+    error: str | None = None
+
+    def list_filter_costs(
+        self, history: History, split: Split, accountant: RenyiFilter
+    ) -> list[tuple[RenyiFilter, float]]:
+        """Return `history.list_filter_costs`, with this spending added to each filter."""
+        filter_costs = history.list_filter_costs(split, accountant)
+        return [(selected, cost + self.costs[split]) for selected, cost in filter_costs]
+
+    def add_history(self, history: History, split: Split, accountant: RenyiFilter) -> float:
+        """Return `history.compute_cost`, including this spending."""
+        filter_costs = self.list_filter_costs(history, split, accountant)
+        return max(cost * (accountant.limit / selected.limit) for selected, cost in filter_costs)
+
+
+NO_OTHER_SPENDING = OtherSpending(dict.fromkeys(SPLITS, 0.0))
+
+
+class SharedSpending:
+    """Without a `notes_directory` and an `enrolment_id`, nothing is shared.
+
+    `history` is that of the budget file at `budget_path`. `is_known` is False while it is known
+    to lack releases.
+    """
+
+    def __init__(
+        self, budget_path: Path, notes_directory: str | None = None, enrolment_id: str = ""
+    ) -> None:
+        self._budget_file = str(budget_path).encode(errors="replace").decode()
+        self._enrolment_id = enrolment_id
+        self._file = None
+        if notes_directory and enrolment_id:
+            copy_path = budget_path.with_suffix(_COPY_SUFFIX)
+            self._file = SpendingFile(Path(notes_directory), enrolment_id, copy_path)
+        self.paths = [self._file.path] if self._file else []
+
+    def read_entries(self) -> Entries:
+        """Create no file and wait for no lock."""
+        return self._file.read_spending().entries if self._file else {}
+
+    def read_others(self, history: History, accountant: RenyiFilter) -> OtherSpending:
+        """Create no file and wait for no lock."""
+        entries = self.read_entries()
+        self._join_entries(entries, history, accountant)
+        return self._sum_others(entries, accountant)
+
+    def record_charge(self, history: History, split: Split, accountant: RenyiFilter) -> float:
+        """Store `history` with its new charge and return the total, or raise PrivacyBudgetError."""
+        with self._record_costs(history, accountant) as others:
+            if others.error:
+                raise PrivacyBudgetError(others.error)
+            if not (spent := others.add_history(history, split, accountant)) <= accountant.limit:
+                raise create_budget_error(accountant)
+        return spent
+
+    @contextlib.contextmanager
+    def _record_costs(
+        self, history: History, accountant: RenyiFilter, is_known: bool = True, max_order: int = 0
+    ) -> Iterator[OtherSpending]:
+        """Lock out the other enrolments, and store the costs of `history` unless the block raises.
+
+        They are stored at the orders that others use, and at all up to `max_order`.
+        """
+        if self._file is None:
+            yield NO_OTHER_SPENDING
+            return
+        with self._file.edit_spending() as spending:
+            entries = spending.entries
+            self._join_entries(entries, history, accountant)
+            yield self._sum_others(entries, accountant)
+            orders = {min(entry.costs["training"]) for entry in entries.values()}
+            orders = {max(accountant.order, order) for order in (*orders, *range(max_order + 1))}
+            self._update_own_entry(entries, history, accountant, sorted(orders), is_known)
+
+    def publish_costs(self, history: History, accountant: RenyiFilter, is_known: bool) -> None:
+        """Store the costs also for a later consortium that has a stricter limit."""
+        if self._file is not None and self._file.path.parent.is_dir():
+            with self._record_costs(history, accountant, is_known, _MAX_PRECOMPUTED_ORDER):
+                pass
+
+    def apply_declaration(
+        self, history: History, accountant: RenyiFilter, shares: Mapping[Split, float]
+    ) -> dict[Split, float]:
+        """End the entries whose spending is unknown, and return `shares` less all ended ones."""
+        entries: Entries = {}
+        if self._file is not None and self.read_entries().keys() - {self._enrolment_id}:
+            with self._file.edit_spending() as spending:
+                entries = spending.entries
+                self._join_entries(entries, history, accountant)
+                for key, entry in self._select_others(entries).items():
+                    if _is_unknown(entry, accountant.order):
+                        costs = {
+                            split: known | {accountant.order: _get_bound(known, accountant.order)}
+                            for split, known in entry.costs.items()
+                        }
+                        _set_entry(entries, key, replace(entry, costs=costs, has_ended=True))
+        ended = {key: entry for key, entry in entries.items() if entry.has_ended}
+        ended_costs = self._sum_others(ended, accountant).costs
+        return {
+            split: share if share >= 1 else max(0.0, share - ended_costs[split] / accountant.limit)
+            for split, share in shares.items()
+        }
+
+    def _select_others(self, entries: Entries) -> Entries:
+        return {key: entry for key, entry in entries.items() if key != self._enrolment_id}
+
+    def _join_entries(self, entries: Entries, history: History, accountant: RenyiFilter) -> None:
+        """Adjust the other entries if this enrolment is new to the notes or to its budget file."""
+        if self._file is None:
+            return
+        if self._enrolment_id not in entries:
+            # A restore from a disk image keeps every ctime, but not the boot id.
+            boot_id = _read_boot_id()
+            for key, entry in entries.items():
+                entries[key] = entry if entry.boot_id == boot_id else replace(entry, boot_id="")
+        key = self._file.read_previous_enrolment() or ""
+        previous = self._select_others(entries).get(key)
+        if previous is None or previous.has_successor:
+            return
+        # The earlier entry keeps only what the budget file has lost since.
+        costs: dict[str, dict[int, float]] = {
+            split: {
+                order: max(0.0, cost - _compute_bound(history, split, accountant, order))
+                for order, cost in previous.costs[split].items()
+            }
+            for split in SPLITS
+        }
+        has_ended = previous.has_ended or bool(previous.boot_id)
+        previous = replace(previous, costs=costs, has_ended=has_ended, has_successor=True)
+        _set_entry(entries, key, previous)
+
+    def _update_own_entry(
+        self,
+        entries: Entries,
+        history: History,
+        accountant: RenyiFilter,
+        orders: list[int],
+        is_known: bool,
+    ) -> None:
+        previous = entries.get(self._enrolment_id)
+        costs: dict[str, dict[int, float]] = {}
+        for split in SPLITS:
+            compute_bound = partial(_compute_bound, history, split, accountant)
+            known = dict(previous.costs[split]) if previous else {}
+            if orders - known.keys() or known[accountant.order] != compute_bound(accountant.order):
+                known = {order: compute_bound(order) for order in orders}
+            costs[split] = known
+        boot_id = _read_boot_id() if is_known else ""
+        if previous is not None and not (is_known and history.is_verified):
+            # The consortium has yet to show that the budget file is the newest.
+            boot_id = previous.boot_id
+            for split in SPLITS:
+                for order, cost in costs[split].items():
+                    costs[split][order] = max(cost, _get_bound(previous.costs[split], order))
+        _set_entry(entries, self._enrolment_id, SpendingEntry(0, self._budget_file, costs, boot_id))
+
+    def _sum_others(self, entries: Entries, accountant: RenyiFilter) -> OtherSpending:
+        others, order = self._select_others(entries), accountant.order
+        costs = {
+            split: min(
+                accountant.limit,
+                sum(_get_bound(entry.costs[split], order) for entry in others.values()),
+            )
+            for split in SPLITS
+        }
+        budget_files = tuple(sorted({entry.budget_file for entry in others.values()}))
+        names = ", ".join(
+            f"{key} ({entry.budget_file})"
+            for key, entry in others.items()
+            if _is_unknown(entry, order)
+        )
+        error = (
+            f"the spent privacy budget is unknown: these notes were also used as {names}, whose "
+            "recorded spending predates a copy, a restore or a reboot, or is for a weaker limit, "
+            "so the site neither trains nor reports; start that node on these notes or, if it "
+            "never runs again, run `parallax site declare-budget`"
+        )
+        return OtherSpending(costs, budget_files, error if names else None)
+
+
+def _set_entry(entries: Entries, key: str, entry: SpendingEntry) -> None:
+    """Give a changed entry a serial above those in all copies, including the lost ones."""
+    serial = entries[key].serial if key in entries else 0
+    if entries.get(key) != replace(entry, serial=serial):
+        entries[key] = replace(entry, serial=max(serial + 1, time.time_ns() // 1000))
+
+
+def _compute_bound(history: History, split: Split, accountant: RenyiFilter, order: int) -> float:
+    """Return UNBOUNDED_COST in place of the limit, which `history` assumes for an unknown cost."""
+    if order > accountant.order:
+        accountant = accountant.convert_to_order(order)
+    return max(
+        cost if selected == accountant and cost < accountant.limit else UNBOUNDED_COST
+        for selected, cost in history.list_filter_costs(split, accountant)
+    )
+
+
+def _get_bound(costs: dict[int, float], order: int) -> float:
+    """A cost bounds all lower orders. Return 0 if `costs` has no bound for `order`."""
+    return min((cost for known, cost in costs.items() if known >= order), default=0.0)
+
+
+def _is_unknown(entry: SpendingEntry, order: int) -> bool:
+    lacks_bound = any(max(costs) < order and min(costs.values()) for costs in entry.costs.values())
+    return lacks_bound or not (entry.boot_id or entry.has_ended)
+
+
+def _read_boot_id() -> str:
+    return KERNEL_BOOT_ID_PATH.read_text().strip()
