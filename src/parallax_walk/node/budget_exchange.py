@@ -72,7 +72,7 @@ class BudgetExchange:
     def exchange_spending(self, request: ExchangeRequest, tests_writing: bool) -> ExchangeResult:
         """Raise StorageError if a file is unreadable. Unchanged files are not read again."""
         files = self._budget.files
-        revisions = files.get_revisions()
+        revisions = files.get_revisions(), self._budget.shared.read_entries()
         if self._result is not None and not tests_writing and (request, revisions) == self._key:
             return self._result._replace(has_restored_costs=False, changes=Spending())
         write_error, has_restored_costs, changes, self._key = None, False, Spending(), None
@@ -82,6 +82,7 @@ class BudgetExchange:
                 self._budget.check_declaration(history, request.settings, is_restored)
                 lacked_costs = restore_costs(history, request.known)
                 _verify_history(history, request)
+                self._budget.share_spending(history, request.settings)
         except StorageError as error:
             write_error, history = str(error), files.read_history()
             restore_costs(history, request.known)

@@ -24,6 +24,7 @@ from parallax_walk.notes.site_files import (
 from parallax_walk.notes.withdrawal_list import apply_list
 from parallax_walk.notes.withdrawals import Withdrawals
 from parallax_walk.notes.writer import StoreWriter, create_database_file, wait_for_first_import
+from parallax_walk.storage.spending_file import create_spending_file
 
 MAX_HELD_OUT_FRACTION = 0.5
 
@@ -87,6 +88,7 @@ def prepare_notes(
                 last_unit_id = writer.read_integer("SELECT max(unit_id) FROM units")
                 writer.write_setting("answers", answers.encode_answers(last_unit_id))
                 record_registry(writer)
+                create_spending_file(output_directory, previous_directory)
                 writer.record_command()
         except UncertainSourcesError as error:
             report.error = str(error)

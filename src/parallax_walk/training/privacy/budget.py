@@ -27,7 +27,7 @@ from parallax_walk.training.privacy.history import (
     Mechanism,
 )
 from parallax_walk.training.privacy.history_files import HistoryFiles, read_copy
-from parallax_walk.training.privacy.plan import create_budget_error
+from parallax_walk.training.privacy.shared_spending import SharedSpending
 
 STATE_COPY_NAME = "privacy-budget-copy"
 # A declaration's marker file has the kernel's boot id, and then this if `restore-marker` existed.
@@ -41,7 +41,10 @@ class PrivacyBudget:
     Whichever of `path` and `copy_paths` is newest restores the others.
     """
 
-    def __init__(self, path: Path, copy_paths: Sequence[Path] = ()) -> None:
+    def __init__(
+        self, path: Path, copy_paths: Sequence[Path] = (), shared: SharedSpending | None = None
+    ) -> None:
+        self.shared = shared or SharedSpending(path)
         self.path = path
         self.copy_paths = copy_paths
         self.files = HistoryFiles(path, copy_paths)
@@ -49,8 +52,17 @@ class PrivacyBudget:
 
     def get_spent_cost(self, split: Split, settings: PrivacySettings) -> float:
         """Return the total cost of `split`, in the unit of `RenyiFilter.limit`."""
+        accountant = create_filter(settings.epsilon, settings.delta)
         with self.files.edit_history() as history:
-            return history.compute_cost(split, create_filter(settings.epsilon, settings.delta))
+            others = self.shared.read_others(history, accountant)
+            return others.add_history(history, split, accountant)
+
+    def share_spending(self, history: History, settings: PrivacySettings) -> None:
+        """Record `history` in the notes directory. Call it within `files.edit_history`."""
+        if settings.enabled or history.charges:
+            accountant = create_filter(settings.epsilon, settings.delta)
+            is_known = self._describe_missing_steps(history) is None
+            self.shared.publish_costs(history, accountant, is_known)
 
     def read_status(self, settings: PrivacySettings, assumes_restore: bool = False) -> BudgetStatus:
         """Unlike the other methods, this one creates no file and waits for no lock."""
@@ -73,14 +85,17 @@ class PrivacyBudget:
         if history.missing_step_count:
             return BudgetStatus(None, None, None, settings.epsilon, error)
         accountant = create_filter(settings.epsilon, settings.delta)
-        training, held_out = (history.compute_cost(split, accountant) for split in SPLITS)
-        filter_costs = history.list_filter_costs("training", accountant)
+        others = self.shared.read_others(history, accountant)
+        training, held_out = (others.add_history(history, split, accountant) for split in SPLITS)
+        filter_costs = others.list_filter_costs(history, "training", accountant)
         return BudgetStatus(
             training / accountant.limit,
             held_out / accountant.limit,
             max(selected.convert_to_epsilon(cost) for selected, cost in filter_costs),
             settings.epsilon,
-            error,
+            error or others.error,
+            others.costs["training"] / accountant.limit,
+            others.budget_files,
         )
 
     def charge_release(
@@ -158,6 +173,7 @@ class PrivacyBudget:
             # At the upgrade, shares of 0 state that the files are intact, so they waive no steps.
             are_files_intact = not (any(shares.values()) or history.restored_run_id)
             are_files_intact &= history.has_unverified_upgrade(has_legacy_state=False)
+            shares = self.shared.apply_declaration(history, accountant, shares)
             run_id = history.start_run()
             declarations = {
                 (run_id, Account(accountant.order, split)): (
@@ -215,10 +231,7 @@ class PrivacyBudget:
         split, noise_multiplier, sample_rate = mechanism
         key = history.run_id, Mechanism(split, float(noise_multiplier), float(sample_rate))
         history.charges[key] = history.charges.get(key, 0) + 1
-        spent = history.compute_cost(split, accountant)
-        if not spent <= accountant.limit:
-            raise create_budget_error(accountant)
-        return spent
+        return self.shared.record_charge(history, split, accountant)
 
     def _read_mount_key(self) -> bytes:
         """Return no bytes for a file system that can be rolled back while it is mounted."""
@@ -286,9 +299,13 @@ def add_budget_copies(config: NodeConfig, genesis_hash: bytes) -> NodeConfig:
     )
     # A node has created both directories by now. A command that runs beside it may lack them.
     copies = (*config.notes.privacy_budget_copies, *(str(p) for p in paths if p.parent.is_dir()))
-    return replace(config, notes=replace(config.notes, privacy_budget_copies=copies))
+    enrolment_id = f"{config.site_id}@{genesis_hash[:8].hex()}"
+    notes = replace(config.notes, privacy_budget_copies=copies, enrolment_id=enrolment_id)
+    return replace(config, notes=notes)
 
 
 def open_budget(config: NotesConfig) -> PrivacyBudget:
     copy_paths = [Path(name) for name in config.privacy_budget_copies]
-    return PrivacyBudget(Path(config.privacy_budget_file), copy_paths)
+    path = Path(config.privacy_budget_file)
+    shared = SharedSpending(path, config.directory, config.enrolment_id)
+    return PrivacyBudget(path, copy_paths, shared)
