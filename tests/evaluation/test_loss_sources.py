@@ -22,7 +22,9 @@ def pin_texts(model, texts, losses):
 def roll_back(model, step, version=None):
     baseline = version and replace(version, step=step)
     model.losses[step] = model.losses[version.step if version else 0]
-    review = record_rollback(get_review(model.manifest, model.record), step, baseline)
+    review = record_rollback(
+        get_review(model.manifest, model.record), step, baseline, version and version.step
+    )
     model.record = model.record.replace_fields(review=review)
 
 
@@ -70,8 +72,9 @@ def test_returning_source_keeps_a_later_best_until_there_is_evidence(is_private)
 def test_former_best_before_a_rollback_is_ranked_and_sets_no_limit(loss, expected_step):
     model = ConsortiumModel()
     model.judge(2.0, 10)
-    pin_texts(model, ("Text.",), {10: 4.0})
-    roll_back(model, 11)
+    model.judge(2.1, 11)
+    pin_texts(model, ("Text.",), {10: 4.0, 11: 4.5})
+    roll_back(model, 12, model.published[-1])
     model.judge(3.0, 20)
     pin_texts(model, (), {10: 2.0, 20: 4.0})
     assert get_review(model.manifest, model.record).best.step == 20
@@ -115,8 +118,9 @@ def test_best_on_notes_outlasts_any_number_of_pinned_sets():
 def test_best_of_another_source_is_replaced_only_by_a_better_version_after_a_rollback():
     model = ConsortiumModel()
     model.judge(2.0, 10)
-    pin_texts(model, ("Text.",), {10: 1.0})
-    roll_back(model, 11)
+    model.judge(2.1, 11)
+    pin_texts(model, ("Text.",), {10: 1.0, 11: 5.0})
+    roll_back(model, 12, model.published[-1])
     assert [model.judge(loss) for loss in (4.0, 3.0, 1.5)] == [None] * 3
     assert model.review.best.step == 10
     assert model.judge(0.8, 20) is None and model.review.best.step == 20
@@ -129,13 +133,13 @@ def test_limit_above_the_base_model_outlasts_the_first_verdict_of_a_source():
     assert [model.judge(loss) for loss in (7.0, 6.0)] == [HoldCause.WORSE_THAN_BASE] * 2
 
 
-@pytest.mark.parametrize(("losses", "expected_step"), [((1.0, 3.0), 10), ((3.0, 1.0), 20)])
-def test_clipped_gains_do_not_decide_between_two_imports(losses, expected_step):
+@pytest.mark.parametrize("losses", [(1.0, 3.0), (3.0, 1.0)])
+def test_import_replaces_the_best_version(losses):
     for seed in range(10):
         model = ConsortiumModel(7, 200, True, has_examples=True, base_loss=11.0, seed=seed)
         model.judge(losses[0], 10)
         roll_back(model, 20)
-        assert model.judge(losses[1], 20) is None and model.review.best.step == expected_step
+        assert model.judge(losses[1], 20) is None and model.review.best.step == 20
 
 
 def test_outlier_follows_the_baseline_through_a_rollback():

@@ -46,8 +46,9 @@ def test_best_export_survives_a_newer_read_during_each_download(
         copy_file(*arguments)
 
     def fetch_current_versions(*arguments):
-        best, newest = fetch_versions(*arguments)
-        return [best, replace(newest, step=max(20, store.read_step()))]
+        body = fetch_versions(*arguments)
+        best, newest = body.data
+        return replace(body, data=[best, replace(newest, step=max(20, store.read_step()))])
 
     monkeypatch.setattr(shutil, "copyfileobj", copy_during_a_read)
     client._fetch_versions = fetch_current_versions

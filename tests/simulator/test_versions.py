@@ -173,7 +173,7 @@ def test_initial_best_and_spaced_versions_survive_retention_and_lost_disks(monke
         assert simulation.machines[site].disk.read_blob(get_name(site)) == blob
 
 
-def test_training_after_a_rollback_to_step_0_is_not_held_and_the_best_stays(monkeypatch):
+def test_training_after_a_rollback_to_step_0_is_not_held_and_replaces_the_best(monkeypatch):
     simulation = VersionSimulation(monkeypatch)
     simulation.wait_for_publication()
     resume = simulation.authority.pause_walk()
@@ -184,8 +184,8 @@ def test_training_after_a_rollback_to_step_0_is_not_held_and_the_best_stays(monk
     resume()
     simulation.wait_for_saves(15)
     review = simulation.head.review
-    assert (review.held, review.best) == ((), best)
-    assert review.baseline.step > best.step
+    assert review.held == () and best.step in simulation.list_steps(0)
+    assert min(review.baseline.step, review.best.step) > best.step
 
 
 @pytest.mark.parametrize(("loss", "is_published"), [(3.0, True), (9.0, False)])

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from parallax_walk.admin import DEFAULT_VALIDITY_DAYS
 from parallax_walk.cli import consortium_changes as changes
+from parallax_walk.cli import consortium_versions as versions
 from parallax_walk.cli.admin_options import (
     DEFAULT_AUTHORITY_DIRECTORY,
     AuthorityOption,
@@ -25,7 +26,6 @@ from parallax_walk.cli.api_options import (
     create_client,
 )
 from parallax_walk.cli.calibrate import calibrate_training
-from parallax_walk.cli.consortium_versions import order_rollback, pin_evaluation_texts
 from parallax_walk.cli.reconcile import reconcile_manifests
 from parallax_walk.cli.recover import sign_recovery
 from parallax_walk.errors import ConfigurationError
@@ -196,10 +196,12 @@ def show_manifest(
         "evaluation_text_count": len(manifest.evaluation_texts),
         "order": order.describe_order() if (order := get_active_order(manifest)) else None,
     }
+    orders, order_lines = versions.describe_orders(manifest)
     print_result(
         as_json,
-        {**fields, **settings, "members": members, "topology": report},
+        {**fields, **orders, **settings, "members": members, "topology": report},
         *(f"{name}: {value}" for name, value in fields.items() if value is not None),
+        *order_lines,
         *format_assignments(settings),
         *format_forecasts(manifest.training, manifest.model),
         *(
@@ -301,7 +303,10 @@ consortium_app.command("calibrate")(calibrate_training)
 consortium_app.command("pause")(changes.pause_walk)
 consortium_app.command("resume")(changes.resume_walk)
 consortium_app.command("pin-model")(changes.pin_model_files)
-consortium_app.command("pin-texts")(pin_evaluation_texts)
-consortium_app.command("rollback")(order_rollback)
+consortium_app.command("pin-texts")(versions.pin_evaluation_texts)
+consortium_app.command("rollback")(versions.order_rollback)
+consortium_app.command("retain")(versions.retain_version)
+consortium_app.command("release")(versions.release_version)
+consortium_app.command("withdraw")(versions.withdraw_version)
 consortium_app.command("reconcile")(reconcile_manifests)
 consortium_app.command("sign-recovery")(sign_recovery)

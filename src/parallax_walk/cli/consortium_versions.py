@@ -2,7 +2,7 @@
 
 import re
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -19,15 +19,26 @@ from parallax_walk.cli.api_options import (
     create_client,
 )
 from parallax_walk.cli.consortium_changes import sign_change
+from parallax_walk.config.governance import VersionOrder
 from parallax_walk.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from parallax_walk.config.manifest import Manifest
+
+StepArgument = Annotated[
+    int, typer.Argument(min=0, max=2**63 - 1, help="From `parallax versions`.")
+]
+ReasonOption = Annotated[
+    str, typer.Option(help="A short text that every site and analyst can see.")
+]
+WeightsHashOption = Annotated[
+    str | None, typer.Option(help="From `parallax versions --json`.", show_default="asks the node")
+]
 
 
 def order_rollback(
     step: Annotated[int | None, typer.Argument(min=0, help="From `parallax versions`.")] = None,
-    weights_hash: Annotated[
-        str | None,
-        typer.Option(help="From `parallax versions --json`.", show_default="asks the node"),
-    ] = None,
+    weights_hash: WeightsHashOption = None,
     adapter_directory: Annotated[
         Path | None, typer.Option("--adapter", help="An exported adapter, for `parallax import`.")
     ] = None,
@@ -42,27 +53,22 @@ def order_rollback(
 ) -> None:
     """Commit the weights of a published version again, as a new and higher step."""
     from parallax_walk.admin import changes
+    from parallax_walk.admin.versions import check_not_withdrawn, order_import
     from parallax_walk.protocol.versions import Version
 
     if (step is not None) + (adapter_directory is not None) + cancels != 1:
         raise ConfigurationError("pass either STEP or --cancel or --adapter")
     authority = open_authority(authority_directory)
     if adapter_directory is not None:
-        from parallax_walk.admin.versions import order_import
-
         manifest = authority.load_manifest()
         ordered = order_import(manifest, adapter_directory, manifest.serial + 1)
         sign_change(authority, ordered, as_json)
         return
     version = None
     if step is not None:
-        if weights_hash is None:
-            genesis_hash = authority.load_manifest().genesis.hash.hex()
-            with create_client(urls, api_key, ca_file) as client:
-                weights_hash = client.find_version(step, genesis_hash).weights_hash
-        if not re.fullmatch("[0-9a-fA-F]{64}", weights_hash):
-            raise ConfigurationError("--weights-hash must have 64 hexadecimal digits")
-        version = Version(step, bytes.fromhex(weights_hash), 0)
+        manifest = authority.load_manifest()
+        version = Version(step, _find_hash(manifest, step, weights_hash, urls, api_key, ca_file), 0)
+        check_not_withdrawn(manifest, version.weights_hash)
     sign_change(authority, changes.order_rollback(authority.load_manifest(), version), as_json)
 
 
@@ -86,3 +92,95 @@ def pin_evaluation_texts(
     authority = open_authority(authority_directory)
     texts = read_evaluation_texts(sources or [], text_column)
     sign_change(authority, replace(authority.load_manifest(), evaluation_texts=texts), as_json)
+
+
+def retain_version(
+    step: StepArgument,
+    reason: ReasonOption = "",
+    weights_hash: WeightsHashOption = None,
+    urls: UrlOption = None,
+    api_key: ApiKeyOption = None,
+    ca_file: CaFileOption = None,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Keep and serve a version at every site until `release`."""
+    from parallax_walk.admin import versions
+
+    authority = open_authority(authority_directory)
+    manifest = authority.load_manifest()
+    found_hash = _find_hash(manifest, step, weights_hash, urls, api_key, ca_file)
+    order = VersionOrder(step, found_hash, reason)
+    sign_change(authority, versions.retain_version(manifest, order), as_json)
+
+
+def release_version(
+    step: StepArgument,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """End the retention of a version, so that sites may delete it."""
+    from parallax_walk.admin import versions
+
+    authority = open_authority(authority_directory)
+    sign_change(authority, versions.release_version(authority.load_manifest(), step), as_json)
+
+
+def withdraw_version(
+    step: StepArgument,
+    reason: ReasonOption = "",
+    weights_hash: WeightsHashOption = None,
+    urls: UrlOption = None,
+    api_key: ApiKeyOption = None,
+    ca_file: CaFileOption = None,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Stop serving and exporting a version at every site. This cannot be undone.
+
+    If it is the newest version, reads are refused until the next publication or a `rollback`.
+    """
+    from parallax_walk.admin import versions
+
+    authority = open_authority(authority_directory)
+    manifest = authority.load_manifest()
+    found_hash = _find_hash(manifest, step, weights_hash, urls, api_key, ca_file)
+    order = VersionOrder(step, found_hash, reason)
+    sign_change(authority, versions.withdraw_version(manifest, order), as_json)
+
+
+def describe_orders(manifest: "Manifest") -> tuple[dict[str, object], list[str]]:
+    """Return the JSON fields and the lines of the retained and the withdrawn versions."""
+    groups = {"retained": manifest.retained_versions, "withdrawn": manifest.withdrawn_versions}
+    fields: dict[str, object] = {
+        f"{name}_versions": [
+            {"step": item.step, "weights_hash": item.weights_hash.hex(), "reason": item.reason}
+            for item in orders
+        ]
+        for name, orders in groups.items()
+    }
+    lines = [
+        f"{name}: step {item.step} ({item.weights_hash.hex()[:12]}) {item.reason}".rstrip()
+        for name, orders in groups.items()
+        for item in orders
+    ]
+    return fields, lines
+
+
+def _find_hash(
+    manifest: "Manifest",
+    step: int,
+    weights_hash: str | None,
+    urls: UrlOption,
+    api_key: ApiKeyOption,
+    ca_file: CaFileOption,
+) -> bytes:
+    """Return `weights_hash` as bytes, or else the hash that a node lists for `step`."""
+    if weights_hash is None:
+        if any(item.step == step for item in manifest.withdrawn_versions):
+            raise ConfigurationError(f"step {step} is withdrawn")
+        with create_client(urls, api_key, ca_file) as client:
+            weights_hash = client.find_version(step, manifest.genesis.hash.hex()).weights_hash
+    if not re.fullmatch("[0-9a-fA-F]{64}", weights_hash):
+        raise ConfigurationError("--weights-hash must have 64 hexadecimal digits")
+    return bytes.fromhex(weights_hash)

@@ -22,7 +22,10 @@ def list_versions(
         if version.loss_error:
             loss += f" +-{version.loss_error:.2f}"
         accuracy = "" if version.accuracy is None else f"{version.accuracy:.1%}"
-        labels = ", ".join(["best"] * version.is_best + ["newest"] * (version is versions[-1]))
+        names = ["best"] * version.is_best + ["newest"] * (version is versions[-1])
+        if (reason := version.retention_reason) is not None:
+            names.append(f"retained ({reason})" if reason else "retained")
+        labels = ", ".join(names)
         evidence = _describe_evidence(version)
         rows.append(
             (str(version.step), version.weights_hash[:12], loss, accuracy, evidence, labels)

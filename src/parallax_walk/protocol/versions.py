@@ -164,11 +164,13 @@ class Review(Extensible, frozen=True):
     unpooled_report: "EvaluationReport | None" = None
     # How often an idle walk has repeated the evaluation of the staged version.
     retry_count: int = 0
+    # The last best version that was rolled back. Sites keep it, so that the rollback can be undone.
+    rolled_back_best: Version | None = None
 
     def list_versions(self) -> list[Version]:
-        """Return the versions whose weights a later verdict may need."""
-        versions = filter(None, [self.baseline, self.verified, self.best, self.initial])
-        return [*(item.version for item in self.former_bests), *versions]
+        """Return the versions whose weights a later verdict or rollback may need."""
+        versions = [self.rolled_back_best, self.baseline, self.verified, self.best, self.initial]
+        return [*(item.version for item in self.former_bests), *filter(None, versions)]
 
     def get_identity(self) -> Hashable:
         return Review
@@ -236,9 +238,27 @@ def set_baseline(review: Review, version: Version | None) -> Review:
     return replace(review, baseline=version, verified=None, outlier_site=site)
 
 
-def record_rollback(review: Review, step: int, baseline: Version | None) -> Review:
+def record_rollback(
+    review: Review, step: int, baseline: Version | None, target_step: int | None = None
+) -> Review:
+    """`baseline` has the weights of `target_step`, by default its own. No later one stays best."""
+    if target_step is None:
+        target_step = baseline.step if baseline else 0
+    best = review.best
+    if best is not None and best.step > target_step:
+        review, best = replace(review, rolled_back_best=best), None
+    if best is None or (target_step < review.rollback_step and _may_be_better(baseline, best)):
+        review = replace(review, best=baseline or review.initial, is_best_unranked=False)
+    former_bests = tuple(item for item in review.former_bests if item.version.step <= target_step)
     review = forget_damage(forget_measurements(set_baseline(review, baseline)))
-    return replace(review, rollback_step=step)
+    return replace(review, rollback_step=step, former_bests=former_bests)
+
+
+def _may_be_better(restored: Version | None, best: Version) -> bool:
+    """An earlier rollback may have excluded `restored` from the ranking that selected `best`."""
+    if restored is None or restored.held_out_loss is None or best.held_out_loss is None:
+        return False
+    return restored.loss_source != best.loss_source or restored.held_out_loss < best.held_out_loss
 
 
 def forget_measurements(review: Review) -> Review:

@@ -32,6 +32,7 @@ class NodeBackend(Protocol):
         """Return the stored published version at `step`, or the newest one if `step` is None.
 
         The newest stored version may be stale: only `resolve_version` keeps reads monotonic.
+        A version that is found by its `step` stays on this site's disk for the time of a lease.
         """
 
     async def resolve_version(self, min_step: int | None) -> Version:

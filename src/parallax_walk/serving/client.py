@@ -18,7 +18,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
-from typing import Annotated, Any, Generic, Self, TypeVar
+from typing import Annotated, Any, Self, TypeVar
 
 import msgspec
 
@@ -57,8 +57,14 @@ class Answer:
     url: str
 
 
-class ListBody(msgspec.Struct, Generic[Result]):
-    data: list[Result]
+class VersionsBody(msgspec.Struct):
+    data: list[VersionStatus]
+    withdrawn_steps: list[int] = []
+
+    def get_reached_step(self, min_step: int) -> int:
+        """Return the newest listed step. A withdrawn one counts only up to `min_step`."""
+        steps = [min(step, min_step) for step in self.withdrawn_steps]
+        return max([*steps, *(version.step for version in self.data)], default=0)
 
 
 class ModelBody(msgspec.Struct):
@@ -141,23 +147,23 @@ class Client:
 
         def list_from_site(url: str) -> list[VersionStatus]:
             versions = self._fetch_versions(url, genesis_hash)
-            if get_newest_step(versions) < min_step:
+            if versions.get_reached_step(min_step) < min_step:
                 outdated_lists.append(versions)
                 raise SiteError(f"the site has not reached step {min_step}")
-            return versions
+            return versions.data
 
         try:
             return self._transport.call_with_failover(list_from_site)
         except (SiteError, ReadRefusedError):
             if not outdated_lists:
                 raise
-            return max(outdated_lists, key=get_newest_step)
+            return max(outdated_lists, key=lambda item: item.get_reached_step(min_step)).data
 
     def find_version(self, step: int, genesis_hash: str) -> VersionStatus:
         """Return the version at `step` from the first site of `genesis_hash` that stores it."""
 
         def find_at_site(url: str) -> VersionStatus:
-            versions = {item.step: item for item in self._fetch_versions(url, genesis_hash)}
+            versions = {item.step: item for item in self._fetch_versions(url, genesis_hash).data}
             if step not in versions:
                 raise SiteError(
                     f"the node stores no version at step {step}; it stores steps {list(versions)}"
@@ -227,10 +233,10 @@ class Client:
             self._genesis_hash = self._get_json(f"/v1/models/{MODEL_NAME}", ModelBody).genesis_hash
         return self._genesis_hash
 
-    def _fetch_versions(self, url: str, genesis_hash: str) -> list[VersionStatus]:
+    def _fetch_versions(self, url: str, genesis_hash: str) -> VersionsBody:
         headers = {GENESIS_HEADER: genesis_hash}
         response = self._transport.send_request(f"{url}/v1/versions", None, headers)
-        return decode_json(response.data, ListBody[VersionStatus]).data
+        return decode_json(response.data, VersionsBody)
 
     def _export_adapter(self, parent: Path, step: int | None, selects_best: bool) -> Path:
         try:
@@ -267,14 +273,15 @@ class Client:
             ) -> tuple[int, str]:
                 """`min_step` applies to the site's newest step, because the best can be older."""
                 versions = self._fetch_versions(url, headers[GENESIS_HEADER])
-                best_step = select_best_step(versions, int(headers[MIN_STEP_HEADER]))
+                min_step = int(headers[MIN_STEP_HEADER])
+                best_step = select_best_step(versions, min_step)
                 pinned_headers = {**headers, MIN_STEP_HEADER: "0"}
                 name = format_adapter_name(best_step)
                 if downloaded_steps != [best_step]:
                     downloaded_steps.clear()
                     download_adapter(url, pinned_headers, timeout_s, best_step)
                     downloaded_steps.append(best_step)
-                return get_newest_step(versions), name
+                return versions.get_reached_step(min_step), name
 
             download = download_best if selects_best else download_adapter
             name = self._read_version(download, is_pinned=step is not None)
@@ -335,18 +342,14 @@ class Client:
         return self._transport.call_with_failover(read_from_site)
 
 
-def get_newest_step(versions: Sequence[VersionStatus]) -> int:
-    return max((version.step for version in versions), default=0)
-
-
-def select_best_step(versions: Sequence[VersionStatus], min_step: int) -> int:
-    if (newest_step := get_newest_step(versions)) < min_step:
+def select_best_step(versions: VersionsBody, min_step: int) -> int:
+    if (newest_step := versions.get_reached_step(min_step)) < min_step:
         raise SiteError(
             f"the site's newest version is step {newest_step}, but you have seen step {min_step}, "
             "so its best may be outdated; use another site, or pin a version with --step",
             HTTPStatus.SERVICE_UNAVAILABLE,
         )
-    best_step = next((version.step for version in versions if version.is_best), None)
+    best_step = next((version.step for version in versions.data if version.is_best), None)
     if best_step is None:
         raise SiteError(
             "--best: no stored version has a loss yet; if the sites have too few held-out "

@@ -8,6 +8,7 @@ from contextlib import aclosing, asynccontextmanager
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.api_config import ApiConfig
+from parallax_walk.engine.versions.governance import list_withdrawn_steps
 from parallax_walk.errors import WorkerError
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.protocol.versions import Version
@@ -103,6 +104,14 @@ class Reader:
     async def resolve_version(self, min_step: int | None, pinned_step: int | None) -> Version:
         if pinned_step is None:
             return await self._backend.resolve_version(min_step)
+        published = self._backend.get_newest_record()[0].published
+        is_stored = self._backend.get_version(pinned_step) is not None
+        manifest = self._backend.get_manifest()
+        if not is_stored and pinned_step in list_withdrawn_steps(manifest, published):
+            reasons = [v.reason for v in manifest.withdrawn_versions if v.step == pinned_step]
+            message = f"the authority has withdrawn the version at step {pinned_step}"
+            message = ": ".join([message, *filter(None, reasons)])
+            raise ApiError(410, "version_withdrawn", message, "model")
         # Waits for the node to catch up, and for a version that is still on its way.
         await self._backend.resolve_version(pinned_step)
         version = self._backend.get_version(pinned_step)

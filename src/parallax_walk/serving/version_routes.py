@@ -17,6 +17,7 @@ from parallax_walk.adapter.export import write_peft_adapter
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.recovery_histories import get_active_order
+from parallax_walk.engine.versions.governance import list_withdrawn_steps
 from parallax_walk.errors import (
     ConfigurationError,
     CorruptDataError,
@@ -84,7 +85,13 @@ class VersionRoutes:
         self._archives = SharedLoads(self._create_archive, ARCHIVE_CACHE_S)
 
     async def list_versions(self, request: web.Request) -> web.Response:
-        return build_json_response({"object": "list", "data": self._backend.list_versions()})
+        backend = self._backend
+        steps = list_withdrawn_steps(
+            backend.get_manifest(), backend.get_newest_record()[0].published
+        )
+        return build_json_response(
+            {"object": "list", "data": backend.list_versions(), "withdrawn_steps": steps}
+        )
 
     async def download_adapter(self, request: web.Request) -> web.StreamResponse:
         selector = request.match_info["step"]

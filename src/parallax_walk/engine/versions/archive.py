@@ -15,6 +15,8 @@ from parallax_walk.engine.messages import VersionList
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.broadcast import NeighborBroadcast
+from parallax_walk.engine.versions.governance import get_retention_reason, is_withdrawn
+from parallax_walk.engine.versions.read_leases import ReadLeases
 from parallax_walk.engine.versions.retention import select_retained_versions
 from parallax_walk.engine.versions.review import is_verdict_pending
 from parallax_walk.engine.weights.cache import CachedWeights
@@ -52,6 +54,7 @@ class Archive:
         self._neighbors = neighbors
         self._newest_count = newest_count
         self.broadcast = NeighborBroadcast(context, neighbors)
+        self.leases = ReadLeases(context, replica)
         # Release 0.2.0 also listed the staged version.
         stored = decode_versions(context.host.disk.store.read_value(VERSIONS_KEY))
         # The published versions to retain, oldest first. Their files may be missing.
@@ -78,15 +81,18 @@ class Archive:
         context.network.subscribe(VersionList, self._receive_list)
 
     def list_published(self) -> list[Version]:
-        """Return the published versions that are on this site's disk, oldest first."""
-        return [item for item in self.versions if self._weights.has_snapshot(item.weights_hash)]
+        """Return the published versions that this site can serve, oldest first."""
+        stored = [item for item in self.versions if self._weights.has_snapshot(item.weights_hash)]
+        return [item for item in stored if not is_withdrawn(self._context.manifest, item)]
 
     def list_known(self) -> list[Version]:
         """Return the versions that this site or a neighbor retains, with duplicates."""
         return [*self.versions, *self._list_neighbor_versions()]
 
     def get_pinned_hashes(self) -> list[bytes]:
-        return [item.weights_hash for item in self._list_required()]
+        # A retained file stays even if a recovery has left its version out of the history.
+        retained = [item.weights_hash for item in self._context.manifest.retained_versions]
+        return [*(item.weights_hash for item in self._list_required()), *retained]
 
     def require_weights(self, version: Version) -> CachedWeights | None:
         """Return the weights of `version` if they are in memory, and otherwise obtain them."""
@@ -182,6 +188,7 @@ class Archive:
 
     def _update_versions(self) -> None:
         anchor, weights = self._replica.anchor, self._weights
+        self.leases.expire_leases()
         self._merge_versions(self._list_neighbor_versions())
         required = {item.weights_hash: item for item in reversed(self._list_required())}
         stored_hashes = sorted(item for item in required if weights.has_snapshot(item))
@@ -211,9 +218,18 @@ class Archive:
             pinned_steps.add(min(earlier, key=lambda item: item.held_out_loss or 0.0).step)
         if manifest.rollback is not None:
             pinned_steps.add(manifest.rollback.version.step)
-        self._set_versions(
-            select_retained_versions(by_step.values(), self._newest_count, pinned_steps)
+        pinned_steps.update((0, anchor.published.step))
+        # A withdrawn version stays only while a verdict or a recovery can need its weights.
+        candidates = [
+            item
+            for item in by_step.values()
+            if item.step in pinned_steps or not is_withdrawn(manifest, item)
+        ]
+        pinned_steps.update(
+            self.leases.list_steps(),
+            (item.step for item in candidates if get_retention_reason(manifest, item) is not None),
         )
+        self._set_versions(select_retained_versions(candidates, self._newest_count, pinned_steps))
 
     def _set_versions(self, versions: list[Version]) -> None:
         if versions != self.versions:

@@ -3,6 +3,7 @@
 from msgspec.structs import asdict
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.versions.governance import is_withdrawn
 from parallax_walk.engine.versions.review import (
     get_current_hold,
     get_review,
@@ -11,7 +12,7 @@ from parallax_walk.engine.versions.review import (
     is_verdict_pending,
 )
 from parallax_walk.protocol.records import Record
-from parallax_walk.protocol.versions import AbstentionCause, HeldVersion, HoldCause
+from parallax_walk.protocol.versions import AbstentionCause, HeldVersion, HoldCause, Version
 
 _HOLD_TEMPLATES: dict[str, str] = {
     HoldCause.WORSE_THAN_BEST: "its loss is about {value:.2f} above that of step {baseline_step}",
@@ -72,13 +73,35 @@ def explain_damage_pause(manifest: Manifest, record: Record) -> str:
     count = review.consecutive_held_count
     subject = "the last version was" if count == 1 else f"{count} versions in a row were"
     # After a rollback the baseline is the newer one.
-    candidates = filter(None, [review.baseline, review.best, manifest.genesis.published])
+    versions = [review.baseline, review.best or review.rolled_back_best]
+    candidates = [item for item in versions if item and not is_withdrawn(manifest, item)]
+    candidates.append(manifest.genesis.published)
     held, target = review.held[-1], max(candidates, key=lambda item: item.step)
     return (
         f"{subject} damaged and not served (step "
         f"{held.step}: {explain_hold(manifest, held)}); correct the training settings or the notes "
         f"that caused it, then run `parallax consortium rollback {target.step}` and "
         "`parallax consortium push`"
+    )
+
+
+def explain_withdrawal(manifest: Manifest, published: Version) -> str | None:
+    if not is_withdrawn(manifest, published):
+        return None
+    return (
+        f"the newest version, step {published.step}, is withdrawn; reads of the newest version "
+        "resume with the next publication, or after `parallax consortium rollback STEP`"
+    )
+
+
+def explain_missing_retained(manifest: Manifest, stored: list[Version]) -> str | None:
+    keys = {(item.step, item.weights_hash) for item in stored}
+    steps = [v.step for v in manifest.retained_versions if (v.step, v.weights_hash) not in keys]
+    if not steps:
+        return None
+    return (
+        f"this site lacks the retained steps {steps}; it fetches them if a site has them, and "
+        "otherwise `parallax consortium release STEP` ends this notice"
     )
 
 

@@ -15,7 +15,14 @@ from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.versions.evaluations import Evaluations
-from parallax_walk.engine.versions.explanations import explain_damage_pause, explain_hold
+from parallax_walk.engine.versions.explanations import (
+    explain_damage_pause,
+    explain_hold,
+    explain_missing_retained,
+    explain_publication,
+    explain_withdrawal,
+)
+from parallax_walk.engine.versions.governance import replace_excluded_best
 from parallax_walk.engine.versions.review import (
     get_current_hold,
     get_review,
@@ -25,11 +32,13 @@ from parallax_walk.engine.versions.review import (
     is_verdict_pending,
     is_walk_paused,
 )
+from parallax_walk.engine.versions.status import describe_versions
 from parallax_walk.engine.versions.verdict import judge_version
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import AbstentionCause, Review, Version, record_rollback
+from parallax_walk.status import VersionStatus
 
 SPREAD_BASE_S = 0.5
 # The time to spread a version, in transfers over the slowest link.
@@ -50,6 +59,8 @@ RETRIED_CAUSES = (
     AbstentionCause.NO_REPORT,
 )
 MAX_RETRY_DELAY_S = 600.0
+# After a start, reads wait this long for a neighbor's manifest. It is below their timeout.
+MANIFEST_TIMEOUT_S = 5.0
 
 
 class VersionFields(NamedTuple):
@@ -70,6 +81,8 @@ class Publisher:
         self._context = context
         self._replica = replica
         self._weights = weights
+        self._neighbors = neighbors
+        self._started_at = context.get_time()
         self.archive = Archive(context, replica, weights, neighbors, retained_count)
         self.evaluations = Evaluations(context, replica, weights, neighbors)
         self._announced = get_version_fields(replica.anchor)
@@ -79,6 +92,31 @@ class Publisher:
 
     def list_published(self) -> list[Version]:
         return self.archive.list_published()
+
+    def may_lack_withdrawals(self) -> bool:
+        """Return whether reads must wait for a manifest, which could withdraw a version."""
+        serial = self._context.manifest.serial
+        if serial < self._replica.anchor.manifest_serial:
+            return True
+        if self._context.get_time() >= self._started_at + MANIFEST_TIMEOUT_S:
+            return False
+        serials = [status.manifests[0].serial for _, status in self._neighbors.list_statuses()]
+        return not serials or serial < max(serials)
+
+    def describe_versions(self) -> list[VersionStatus]:
+        """An excluded version is not `best` even before a record names its replacement."""
+        anchor = self._replica.anchor
+        review = self._replace_best(anchor, get_version_fields(anchor)).review
+        return describe_versions(self._context.manifest, review, self.list_published())
+
+    def get_notice(self) -> str | None:
+        manifest, anchor = self._context.manifest, self._replica.anchor
+        parts = [
+            explain_withdrawal(manifest, anchor.published),
+            explain_missing_retained(manifest, self.list_published()),
+            explain_publication(manifest, anchor),
+        ]
+        return "; ".join(filter(None, parts)) or None
 
     def get_pending_rollback(self, parent: Record) -> Rollback | None:
         """Return the order that the child of `parent` must carry out.
@@ -99,6 +137,14 @@ class Publisher:
 
     def choose_versions(self, parent: Record, current: Version) -> VersionFields:
         """Return the fields of the child of `parent` that has the `current` weights."""
+        return self._replace_best(parent, self._advance_versions(parent, current))
+
+    def _replace_best(self, parent: Record, fields: VersionFields) -> VersionFields:
+        versions = [*self.archive.versions, fields.published]
+        review = replace_excluded_best(self._context.manifest, parent, fields.review, versions)
+        return fields._replace(review=review)
+
+    def _advance_versions(self, parent: Record, current: Version) -> VersionFields:
         manifest, fields = self._context.manifest, get_version_fields(parent)
         age_s = (current.walk_time_ms - parent.staged.walk_time_ms) / 1000
         interval_s, review = manifest.walk.publish_interval_s, get_review(manifest, parent)
@@ -163,7 +209,7 @@ class Publisher:
             versions = (item for item in self.archive.list_known() if item.loss_source)
             known = next((v for v in versions if v.weights_hash == current.weights_hash), None)
             if known is None:
-                review = record_rollback(review, current.step, None)
+                review = replace(record_rollback(review, current.step, None), best=None)
                 return VersionFields(current, parent.published, review)
             source = known
         published = replace(
@@ -172,7 +218,9 @@ class Publisher:
             walk_time_ms=current.walk_time_ms,
             step_offset=current.step_offset,
         )
-        review = record_rollback(review, current.step, published if source.step else None)
+        review = record_rollback(
+            review, current.step, published if source.step else None, source.step
+        )
         return VersionFields(current, published, review)
 
     def send_state_to_neighbor(self, neighbor: int) -> None:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.replica_view import QuorumRead, QuorumReader, ReplicaView
+from parallax_walk.engine.versions.explanations import explain_withdrawal
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.errors import ReadRefusedError
 from parallax_walk.protocol.versions import Version
@@ -59,7 +60,8 @@ class Reads:
         reads, self._reads = self._reads, []
         versions, now = self._publisher.list_published(), self._context.get_time()
         alarm = self._replica.alarm
-        can_serve = self._replica.is_caught_up and alarm is None and bool(versions)
+        is_current = self._replica.is_caught_up and not self._publisher.may_lack_withdrawals()
+        can_serve = is_current and alarm is None and bool(versions)
         for read in reads:
             if can_serve and read.min_step is not None and versions[-1].step >= read.min_step:
                 read.callback(versions[-1])
@@ -73,10 +75,14 @@ class Reads:
     def _explain_refusal(self, read: Read, versions: list[Version]) -> str:
         if not self._replica.is_caught_up:
             return "this site has restarted and has not caught up with the network yet"
+        if self._publisher.may_lack_withdrawals():
+            return f"this site has not received manifest {self._replica.anchor.manifest_serial} yet"
         if read.min_step is None:
             return (
                 "a quorum of acceptors did not confirm the published step; "
                 "send min_step to read from this site's own versions"
             )
+        if notice := explain_withdrawal(self._context.manifest, self._replica.anchor.published):
+            return notice
         newest = f"step {versions[-1].step}" if versions else "no version"
         return f"the read needs step {read.min_step} or later, and this site has {newest}"

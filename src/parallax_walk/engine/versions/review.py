@@ -50,7 +50,7 @@ def is_private_source(source: str | None) -> bool:
 
 def get_review(manifest: Manifest, record: Record) -> Review:
     """Return the review of `record`, less the evidence from another loss source."""
-    review, source = _infer_rollback_step(record), get_loss_source(manifest)
+    review, source = infer_rollback_step(record), get_loss_source(manifest)
     if review.loss_source == source:
         return review
     if is_same_source(review.loss_source, source):
@@ -140,7 +140,7 @@ def count_members(manifest: Manifest) -> int:
     return sum(not site.removed for site in manifest.sites)
 
 
-def _infer_rollback_step(record: Record) -> Review:
+def infer_rollback_step(record: Record) -> Review:
     """Releases up to 0.4.0 recorded no `rollback_step`, so an upper bound is used."""
     review = record.review
     if review.rollback_step or not record.rollback_serial:

@@ -2,6 +2,7 @@
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.versions.explanations import explain_hold
+from parallax_walk.engine.versions.governance import get_retention_reason
 from parallax_walk.engine.versions.review import (
     get_best_version,
     get_loss_source,
@@ -35,6 +36,7 @@ def describe_versions(
             change=change.value if change else None,
             change_error=change.error if change else None,
             distance=item.distance,
+            retention_reason=get_retention_reason(manifest, version),
         )
 
     return list(map(describe_version, versions))

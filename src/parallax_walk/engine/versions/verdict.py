@@ -19,6 +19,7 @@ from parallax_walk.engine.versions.evidence import (
     detect_examples,
     subtract_estimates,
 )
+from parallax_walk.engine.versions.governance import is_withdrawn
 from parallax_walk.engine.versions.narrow_change import select_change
 from parallax_walk.engine.versions.planning import (
     ERROR_MARGIN,
@@ -325,6 +326,9 @@ def _is_better_than_best(manifest: Manifest, review: Review, evidence: Evidence)
     best, baseline = review.best, review.baseline or manifest.genesis.published
     if best is None or best.weights_hash == baseline.weights_hash:
         return True
+    if best.step < baseline.step and is_withdrawn(manifest, baseline):
+        # `best` only replaced the baseline, which was better.
+        return True
     if get_unranked_best(manifest, review):
         return evidence.best_change is not None and _is_improvement(evidence.best_change)
     if best.change and best.compared_step == baseline.step:
@@ -354,7 +358,9 @@ def _hold_version(review: Review, held: HeldVersion) -> PublicationDecision:
 
 
 def _publish_version(review: Review, version: Version) -> PublicationDecision:
-    return PublicationDecision(forget_damage(review), version)
+    return PublicationDecision(
+        replace(forget_damage(review), best=review.best or review.initial), version
+    )
 
 
 def _get_loss(review: Review, version: Version | None) -> Estimate | None:

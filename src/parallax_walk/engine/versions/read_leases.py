@@ -1,0 +1,37 @@
+"""Keeps the versions that this site's readers have recently pinned."""
+
+import msgspec
+
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.replica_view import ReplicaView
+
+MAX_LEASE_COUNT, LEASE_DURATION_S = 8, 3600.0
+_STORE_KEY = "leased_steps"
+
+
+class ReadLeases:
+    """The least recently used lease ends first. A restart renews all of them."""
+
+    def __init__(self, context: Context, replica: ReplicaView) -> None:
+        self._context = context
+        self._replica = replica
+        stored = context.host.disk.store.read_value(_STORE_KEY)
+        steps = msgspec.msgpack.decode(stored, type=list[int]) if stored else []
+        self._expiry_times = dict.fromkeys(steps, context.get_time() + LEASE_DURATION_S)
+
+    def list_steps(self) -> list[int]:
+        return list(self._expiry_times)
+
+    def renew_lease(self, step: int) -> None:
+        others = {key: value for key, value in self._expiry_times.items() if key != step}
+        self._set_leases(others | {step: self._context.get_time() + LEASE_DURATION_S})
+
+    def expire_leases(self) -> None:
+        now = self._context.get_time()
+        self._set_leases({step: time for step, time in self._expiry_times.items() if time > now})
+
+    def _set_leases(self, expiry_times: dict[int, float]) -> None:
+        previous = self._expiry_times
+        self._expiry_times = dict(list(expiry_times.items())[-MAX_LEASE_COUNT:])
+        if previous.keys() != self._expiry_times.keys():
+            self._replica.writer.set_value(_STORE_KEY, msgspec.msgpack.encode(self.list_steps()))
