@@ -69,6 +69,8 @@ class VersionStatus(msgspec.Struct, frozen=True):
     change: float | None = None
     change_error: float | None = None
     distance: float | None = None
+    # None unless the authority retains it. The reason can be empty.
+    retention_reason: str | None = None
 
 
 class HeldVersionStatus(msgspec.Struct, frozen=True):

@@ -312,6 +312,13 @@ def test_version_that_is_newer_than_the_surviving_review_becomes_the_baseline():
     assert record.review == Review(baseline=newer, best=old)
 
 
+def test_recovery_does_not_select_a_rolled_back_version_as_best():
+    discarded, newer = (Version(step, b"%d" % step, 0, step / 30, 0.0, "notes") for step in (2, 90))
+    parent = append_record(COMMITTED, review=Review(rollback_step=3)).entries[-1]
+    record = create_entry(parent, newer, {b"2": 0, b"90": 0}, "loss", [discarded, newer]).record
+    assert record.review.best == newer
+
+
 def test_recovery_record_keeps_the_walk_state_and_so_every_data_position():
     parent = create_child(COMMITTED.anchor, Kind.SKIP, 0, b"positions")
     entry = create_entry(parent, WEIGHTS, {WEIGHTS.weights_hash: 0})

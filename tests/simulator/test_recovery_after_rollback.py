@@ -62,6 +62,6 @@ def test_returning_loss_source_does_not_restore_a_rolled_back_baseline():
     record, manifest = simulation.run_recover().entry.record, simulation.manifest
     pinned_review = get_review(replace(manifest, evaluation_texts=("a",)), record)
     pinned_review = replace(pinned_review, best=record.published)
-    assert record.review.best.weights_hash != record.published.weights_hash
+    assert record.review.best.weights_hash == record.published.weights_hash
     review = get_review(manifest, record.replace_fields(review=pinned_review))
     assert review.baseline.weights_hash == record.published.weights_hash

@@ -14,6 +14,7 @@ from parallax_walk.admin.membership_merge import (
     merge_links,
     merge_sites,
 )
+from parallax_walk.admin.versions import merge_version_orders
 from parallax_walk.config.manifest import Manifest, RecoveryHistory, Rollback
 from parallax_walk.config.manifest_lineage import is_descendant
 from parallax_walk.config.recovery_histories import set_histories
@@ -240,7 +241,7 @@ def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = 
         links=links,
         generation=generation,
     )
-    return set_histories(merged, histories)
+    return set_histories(merge_version_orders(merged, incoming, base), histories)
 
 
 def _merge_histories(

@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from parallax_walk.config.evaluation import EvaluationSettings
+from parallax_walk.config.governance import VersionOrder
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.protocol.records import Entry, Position, Record
 from parallax_walk.protocol.versions import Version
@@ -127,6 +128,9 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     conflicting_recoveries: tuple[RecoveryHistory, ...] = ()
     # The sites since whose addition no manifest has weakened the privacy guarantee.
     unweakened_site_ids: tuple[str, ...] = ()
+    # The versions that every site keeps, and those that no site serves. Both are sorted by step.
+    retained_versions: tuple[VersionOrder, ...] = ()
+    withdrawn_versions: tuple[VersionOrder, ...] = ()
     # The hash of the signed text, set by decoding. It is empty within that text.
     digest: bytes = b""
 

@@ -5,9 +5,8 @@ from parallax_walk.engine.pauses import get_pause
 from parallax_walk.engine.routing.congestion import CONGESTED_MESSAGE
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.suspensions import UNSTABLE_MESSAGE
-from parallax_walk.engine.versions.explanations import explain_publication
 from parallax_walk.engine.versions.review import is_verdict_pending
-from parallax_walk.engine.versions.status import describe_held_versions, describe_versions
+from parallax_walk.engine.versions.status import describe_held_versions
 from parallax_walk.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.walk.state import decode_walk_state
 
@@ -55,7 +54,7 @@ def get_node_status(
         held_versions=describe_held_versions(context.manifest, anchor.review),
         consecutive_held_count=anchor.review.consecutive_held_count,
         evaluating_step=anchor.staged.step if is_verdict_pending(anchor) else None,
-        publication_notice=explain_publication(context.manifest, anchor),
+        publication_notice=site.publisher.get_notice(),
         evaluation_error=site.publisher.evaluations.error,
         has_manifest_conflict=context.manifest_conflict is not None,
         voter_id=context.voter.voter_id,
@@ -85,8 +84,7 @@ def list_site_statuses(site: SiteEngine) -> list[SiteStatus]:
 
 
 def list_version_statuses(site: SiteEngine) -> list[VersionStatus]:
-    review = site.replica.anchor.review
-    return describe_versions(site.context.manifest, review, site.publisher.list_published())
+    return site.publisher.describe_versions()
 
 
 def _get_site_ids(context: Context, sites: list[int]) -> list[str]:

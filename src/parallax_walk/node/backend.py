@@ -90,7 +90,10 @@ class SiteBackend:
 
     def get_version(self, step: int | None = None) -> Version | None:
         versions = reversed(self._site.publisher.list_published())
-        return next((version for version in versions if step in (None, version.step)), None)
+        version = next((item for item in versions if step in (None, item.step)), None)
+        if step and version:
+            self._site.publisher.archive.leases.renew_lease(step)
+        return version
 
     async def resolve_version(self, min_step: int | None) -> Version:
         return await wait_for_callback(

@@ -172,6 +172,7 @@ def _is_beyond_record(item: Version | WeightLabel, record: Record) -> bool:
 
 def _select_best(review: Review, versions: Sequence[Version], source: str | None) -> Version | None:
     """Return `review.best`, unless it is lost or a loss on `source` is lower beyond both errors."""
+    versions = [item for item in versions if item.step >= review.rollback_step]
     bounds = {
         item: item.held_out_loss + (-1 if item == review.best else 1) * (item.loss_error or 0.0)
         for item in (review.best, review.initial, *versions)
