@@ -14,6 +14,7 @@ from parallax_walk.admin.membership_merge import (
     merge_links,
     merge_sites,
 )
+from parallax_walk.admin.versions import merge_version_orders
 from parallax_walk.config.manifest import Manifest, RecoveryHistory, Rollback
 from parallax_walk.config.manifest_lineage import is_descendant
 from parallax_walk.config.recovery_histories import set_histories
@@ -235,12 +236,12 @@ def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = 
         revoke_certificates(
             kept, incoming.revoked_certificate_serials, incoming.revoked_public_keys
         ),
-        model=replace(kept.model, file_hashes=incoming.model.file_hashes | kept.model.file_hashes),
+        model=kept.model.merge_pins(incoming.model).merge_pins(kept.model),
         sites=sites,
         links=links,
         generation=generation,
     )
-    return set_histories(merged, histories)
+    return set_histories(merge_version_orders(merged, incoming, base), histories)
 
 
 def _merge_histories(
