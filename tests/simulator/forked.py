@@ -1,4 +1,4 @@
-"""Two histories, made with images from before the first start or with snapshots of memory."""
+"""Two histories, made with snapshots of memory or with more disk images than the limit."""
 
 from parallax_walk.testbed.simulator.checker import Checker
 from tests.simulator.scripted import ScriptedSimulation
@@ -9,7 +9,6 @@ class ForkedSimulation(ScriptedSimulation):
 
     def __init__(self, site_count=10, has_common_prefix=False, **options):
         super().__init__(site_count, **options)
-        self._has_common_prefix = has_common_prefix
         if has_common_prefix:
             self.wait_for_saves(10)
             self._images = self.create_backups()
@@ -25,7 +24,7 @@ class ForkedSimulation(ScriptedSimulation):
 
     def restore_others(self):
         self.restore_sites(self.others, self._images, "block_and_reboot")
-        for site in self.others if self._has_common_prefix else ():
+        for site in self.others:
             disk = self.machines[site].disk
             disk.counter.values = disk.synced_values
         self.start_sites(self.others)
@@ -42,8 +41,21 @@ class ForkedSimulation(ScriptedSimulation):
         assert self.loop.run_until(lambda: self.event_counts[event] >= expected_count, timeout_s)
 
 
+def create_exempt_conflict(site_count=10, **options):
+    """Restore images of all sites but the last, which has the lost saves and stays stopped."""
+    simulation = ScriptedSimulation(site_count, **options)
+    images, restored = simulation.create_backups(), simulation.sites[:-1]
+    simulation.loop.run_for(12)
+    simulation.stop_sites(simulation.sites)
+    simulation.restore_sites(restored, images, "block_and_reboot")
+    simulation.start_sites(restored)
+    assert simulation.loop.run_until(lambda: simulation.checker.is_exempt, 20)
+    simulation.wait_for_saves(3)
+    return simulation
+
+
 def disable_checker(monkeypatch):
     """The checker follows one history for each generation."""
-    for name in ("check_event", "check_vote", "check_commit", "check_read"):
+    for name in ("check_event", "check_vote", "check_commit", "check_witnessed", "check_read"):
         monkeypatch.setattr(Checker, name, lambda *arguments: None)
     monkeypatch.setattr(Checker, "check_batch", lambda *arguments: arguments[-1])

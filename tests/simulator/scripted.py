@@ -101,9 +101,8 @@ class ScriptedSimulation(Simulation):
         """Return a running site's pause, after all have reported a true one without progress."""
         step = self.checker.chosen[-1].step
         self.loop.run_for(duration_s)
-        assert (self.checker.chosen[-1].step, self.checker.is_exempt) == (step, False), (
-            "the walk did not pause"
-        )
+        is_paused = self.checker.history.witnessed.step <= step and not self.checker.is_exempt
+        assert is_paused, "the walk did not pause"
         running = [site for site in self.sites if self.hosts[site].is_alive]
         assert find_false_pause(self, set(running), running) is None
         return self.get_pause(running[0])

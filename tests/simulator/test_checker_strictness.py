@@ -8,24 +8,15 @@ from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector
 from parallax_walk.testbed.simulator.interventions import resolve_pauses
 from tests.simulator import planted_bugs as bugs
-from tests.simulator.forked import ForkedSimulation
+from tests.simulator.forked import create_exempt_conflict
 from tests.simulator.scripted import ScriptedSimulation
-
-
-def create_exempt_conflict():
-    simulation = ForkedSimulation()
-    simulation.stop_sites([simulation.witness])
-    simulation.restore_others()
-    assert simulation.loop.run_until(lambda: simulation.checker.is_exempt, 20)
-    simulation.wait_for_saves(3)
-    return simulation
 
 
 @pytest.mark.parametrize(
     ("install", "pattern"),
     [
         (bugs.vote_before_write, "P2: .* unsynced"),
-        (bugs.acknowledge_before_commit, "P2: .* not chosen"),
+        (bugs.acknowledge_before_commit, "P2: .* which is not"),
         (bugs.serve_unpublished_version, "P3: .* unpublished"),
         (bugs.repeat_training_data, "P2: replaying"),
     ],
