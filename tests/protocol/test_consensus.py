@@ -27,6 +27,7 @@ from parallax_walk.protocol.records import (
     get_quorum_size,
 )
 from parallax_walk.protocol.rejoin import Identity
+from parallax_walk.protocol.state import WitnessState
 from parallax_walk.protocol.versions import Version
 from tests.protocol.chains import (
     FIRST_BALLOT,
@@ -45,7 +46,9 @@ def create_state(chain, ballot=FIRST_BALLOT):
 
 def create_replica_state(site, voter_id):
     acceptor = create_state(create_started_chain())
-    return replica_state.create_state(Holder(site, 1), acceptor, Identity(voter_id))
+    return replica_state.create_state(
+        Holder(site, 1), acceptor, WitnessState(acceptor.chain, acceptor.chain), Identity(voter_id)
+    )
 
 
 def learn_chain(state, chain):
@@ -120,13 +123,6 @@ def test_commit_discards_a_conflicting_accepted_chain():
     assert state == create_state(committed, SECOND_BALLOT)
 
 
-@pytest.mark.parametrize(("site", "is_active"), [(0, False), (9, True)])
-def test_lapsed_lease_stops_only_an_acceptor(site, is_active):
-    state = create_replica_state(site, 100 + site)
-    environment = SimpleNamespace(is_connected=True, has_lapsed_lease=True)
-    assert replica_state.is_active(replace(state, is_caught_up=True), environment) == is_active
-
-
 @pytest.mark.parametrize(("voter_id", "is_exposed"), [(100, True), (101, False)])
 def test_forgotten_vote_ends_only_the_voter_id_that_the_site_was_named_with(voter_id, is_exposed):
     certificate = Certificate(FIRST_BALLOT, tuple(Signature(site, b"") for site in range(4)))
@@ -138,9 +134,9 @@ def test_forgotten_vote_ends_only_the_voter_id_that_the_site_was_named_with(vote
 def test_forgotten_vote_keeps_the_former_ids_that_are_newer_than_the_restore():
     certificate = Certificate(FIRST_BALLOT, tuple(Signature(site, b"") for site in range(4)))
     chain = Chain(certificate, create_started_chain(1).entries[1:])
-    identity = Identity(103, (99, 100, 101, 102), has_lost_state=True, boot_ids=(7,))
+    identity = Identity(103, (99, 100, 101, 102), has_lost_state=True)
     state = learn_chain(replace(create_replica_state(0, 103), identity=identity), chain)
-    assert state.identity == Identity(103, (101, 102), True, (state.holder.boot_id,))
+    assert state.identity == Identity(103, (101, 102), True)
 
 
 @pytest.mark.parametrize(
@@ -154,7 +150,7 @@ def test_forgotten_vote_ends_the_id_that_cast_it_and_the_ids_that_its_record_nam
     certificate = Certificate(FIRST_BALLOT, tuple(Signature(s, b"", voting_id) for s in range(4)))
     state = replace(create_replica_state(0, 103), identity=Identity(103, (100, 101, 102)))
     state = learn_chain(state, Chain(certificate, closing.entries[1:]))
-    assert state.identity == Identity(103, expected_former_ids, True, (state.holder.boot_id,))
+    assert state.identity == Identity(103, expected_former_ids, True)
 
 
 def test_chain_without_entries_is_an_invalid_message():

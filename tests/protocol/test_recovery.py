@@ -14,7 +14,7 @@ from parallax_walk.protocol.inventory import (
     create_label,
     list_proposal_labels,
 )
-from parallax_walk.protocol.records import Holder, Kind, LedgerRow, Voter
+from parallax_walk.protocol.records import Holder, Kind, LedgerRow, MemberList, Voter
 from parallax_walk.protocol.recovery import (
     NO_CHOICES,
     create_recovery_entry,
@@ -23,7 +23,7 @@ from parallax_walk.protocol.recovery import (
     select_recovered_chain,
 )
 from parallax_walk.protocol.rejoin import Identity
-from parallax_walk.protocol.state import create_state
+from parallax_walk.protocol.state import WitnessState, create_state
 from parallax_walk.protocol.surviving_weights import (
     RecoveryPoint,
     drop_abandoned_weights,
@@ -33,10 +33,10 @@ from parallax_walk.protocol.surviving_weights import (
 from parallax_walk.protocol.verification import check_child
 from parallax_walk.protocol.versions import HeldVersion, Review, Version
 from tests.protocol.chains import FIRST_BALLOT, SECOND_BALLOT, append_record, commit_entry
-from tests.protocol.test_restores import ACCEPTOR, COMMITTED, MEMBERS, create_reports
+from tests.protocol.reports import ACCEPTOR, COMMITTED, MEMBERS, create_reports
 
 STEP_OFFSET = 7_000_000
-STATE = create_state(Holder(0, 1), ACCEPTOR, Identity(100))
+STATE = create_state(Holder(0, 1), ACCEPTOR, WitnessState(COMMITTED, COMMITTED), Identity(100))
 FORKED_STATE = replace(STATE, fork=Fork(*[LedgerRow(COMMITTED.anchor, None)] * 2))
 WEIGHTS = Version(1, COMMITTED.anchor.weights_hash, 0)
 OTHER_COMMITTEE = tuple(Voter(site, 100 + site) for site in range(9, 16))
@@ -174,34 +174,57 @@ def test_abandoned_versions_return_only_with_abandoned_weights():
 @pytest.mark.parametrize(
     ("reports", "expected"),
     [
-        (create_reports(continuous=range(4)), None),
-        (create_reports(continuous=range(3), absent=[4, 5, 6]), "1 of 7 acceptors have rebooted"),
+        (create_reports(continuous=range(4), absent=range(11, 16)), None),
+        (create_reports(continuous=range(4), restored=range(10, 16)), "Too few members"),
+        (
+            create_reports(continuous=range(3), absent=[4, 5, 6, 15]),
+            "1 of 7 acceptors have rebooted",
+        ),
         (
             create_reports(continuous=[0], absent=[3], restored=[4, 5, 6]),
             "4 of 7 acceptors are gone",
         ),
     ],
 )
-def test_only_continuous_witnesses_rule_out_a_loss(reports, expected):
-    explanation = explain_loss(STATE, COMMITTED, WEIGHTS, reports)
+def test_below_a_replacement_quorum_only_continuous_acceptors_rule_out_a_loss(reports, expected):
+    explanation = explain_loss(STATE, COMMITTED, WEIGHTS, reports, MemberList(20))
     assert explanation is None if expected is None else explanation.startswith(expected)
-    assert may_have_unfenced_quorum(STATE, COMMITTED, reports, 20) == (expected is not None)
+    assert may_have_unfenced_quorum(STATE, COMMITTED, reports, MemberList(20)) == (
+        expected is not None
+    )
+
+
+def test_replacement_quorum_rules_out_a_loss_but_not_a_lease():
+    reports = create_reports(absent=range(4))
+    assert explain_loss(STATE, COMMITTED, WEIGHTS, reports, MemberList(16)) is None
+    assert may_have_unfenced_quorum(STATE, COMMITTED, reports, MemberList(16))
+
+
+def test_continuous_acceptors_prove_nothing_after_a_promise_to_replace_them():
+    reports = create_reports(continuous=range(7), absent=range(9, 16))
+    assert explain_loss(STATE, COMMITTED, WEIGHTS, reports, MemberList(16)) is None
+    reports[8] = replace(reports[8], promised_configuration=SECOND_BALLOT)
+    assert "was replaced" in explain_loss(STATE, COMMITTED, WEIGHTS, reports, MemberList(16))
 
 
 def test_fork_older_weights_and_an_unheard_next_committee_are_possible_losses():
     reports = create_reports(continuous=range(7), absent=range(9, 16))
-    assert "two histories" in explain_loss(FORKED_STATE, COMMITTED, WEIGHTS, reports)
-    assert "no reachable site" in explain_loss(STATE, COMMITTED, Version(0, b"", 0), reports)
-    assert "7 of 7" in explain_loss(STATE, CLOSING, WEIGHTS, reports)
-    assert may_have_unfenced_quorum(FORKED_STATE, COMMITTED, reports, 16)
-    assert may_have_unfenced_quorum(STATE, CLOSING, reports, 16)
+    assert "two histories" in explain_loss(
+        FORKED_STATE, COMMITTED, WEIGHTS, reports, MemberList(16)
+    )
+    assert "no reachable site" in explain_loss(
+        STATE, COMMITTED, Version(0, b"", 0), reports, MemberList(16)
+    )
+    assert "7 of 7" in explain_loss(STATE, CLOSING, WEIGHTS, reports, MemberList(16))
+    assert may_have_unfenced_quorum(FORKED_STATE, COMMITTED, reports, MemberList(16))
+    assert may_have_unfenced_quorum(STATE, CLOSING, reports, MemberList(16))
 
 
 def test_fewer_absent_sites_than_the_smaller_quorum_cannot_run_the_old_generation():
     reports = create_reports()
-    assert not may_have_unfenced_quorum(STATE, COMMITTED, reports, 19)
+    assert not may_have_unfenced_quorum(STATE, COMMITTED, reports, MemberList(19))
     small = append_record(COMMITTED, next_acceptors=OTHER_COMMITTEE[:3])
-    assert may_have_unfenced_quorum(STATE, small, reports, 19)
+    assert may_have_unfenced_quorum(STATE, small, reports, MemberList(19))
 
 
 @pytest.mark.parametrize(

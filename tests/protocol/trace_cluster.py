@@ -4,28 +4,37 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from parallax_walk.protocol import inputs
+from parallax_walk.protocol import inputs, replacement
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, create_root_chain
 from parallax_walk.protocol.election import select_elected_chain
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.messages import AncestryReply, ForkProof
+from parallax_walk.protocol.leases import LEASE_DURATION_S, Lease
+from parallax_walk.protocol.messages import (
+    AncestryReply,
+    ConfirmationRequest,
+    ForkProof,
+    ReplacementPhase,
+)
 from parallax_walk.protocol.outputs import SendVotes
+from parallax_walk.protocol.quorums import plan_memberships
 from parallax_walk.protocol.records import (
+    INITIAL_BALLOT,
     Ballot,
     Certificate,
     Entry,
     Holder,
     Kind,
     LedgerRow,
+    MemberList,
     Signature,
     Voter,
     create_genesis_record,
     encode_vote,
 )
 from parallax_walk.protocol.rejoin import Continuity, Identity
-from parallax_walk.protocol.state import create_state
+from parallax_walk.protocol.state import WitnessState, create_state
 from parallax_walk.protocol.versions import Version
 from tests.protocol.trace_site import Site
 from tests.protocol.trace_text import Formatter, format_sites, parse_sites
@@ -44,6 +53,11 @@ class Cluster:
     def durable(self):
         writable = {site.index for site in self.sites if site.can_write and site.process.voter_id}
         return self.reachable & writable
+
+    @property
+    def member_list(self):
+        site_count = len(self.site_keys)
+        return MemberList(site_count, tuple(sorted(set(range(site_count)) - self.members)))
 
     def run_command(self, command):
         """Return the lines that `command` gives. Sites with the same lines share them."""
@@ -68,28 +82,37 @@ class Cluster:
             return [line for line in result if " raises " in line]
         return result
 
-    def run_start(self, sites="10", holder="s7"):
-        """Up to seven sites are the acceptors. Slot 1, `first`, is committed unless holder=none."""
+    def run_start(self, sites="10", holder="s7", members=None):
+        """Up to seven sites are the acceptors. Slot 1, `first`, is witnessed unless holder=none."""
         self.packets = []
         self.members = self.reachable = frozenset(range(int(sites)))
         self.site_keys = [[b"key %d" % site] for site in sorted(self.members)]
+        all_sites = sorted(self.members)
+        if members:
+            self.run_members(members)
         committee = tuple(Voter(site, 1) for site in sorted(self.members)[:7])
         entry = Entry(create_genesis_record(b"", b"genesis", committee), b"")
         chain = create_root_chain(self._name_entry("genesis", entry))
         if holder != "none":
             ballot, next_holder = Ballot(1, 0, 1), Holder(*parse_sites(holder), 1)
             entry = create_child(
-                chain.tail, Kind.MEMBERSHIP, 0, b"walk", ballot=ballot, next_holder=next_holder
+                chain.tail,
+                Kind.MEMBERSHIP,
+                0,
+                b"walk",
+                ballot=ballot,
+                next_holder=next_holder,
+                memberships=(self.member_list,),
             )
             data = encode_vote(self._name_entry("first", entry).record.hash, ballot)
             votes = [Signature(site, self.site_keys[site][0] + data) for site, _ in committee]
             chain = Chain(Certificate(ballot, tuple(votes)), (entry,))
         ballot = chain.anchor.child_ballot
         acceptor = AcceptorState(chain, ballot, ballot, chain.anchor.position)
-        states = [
-            create_state(Holder(site, 1), acceptor, Identity(1)) for site in sorted(self.members)
-        ]
-        self.sites = [Site(self, index, state) for index, state in enumerate(states)]
+        self.sites, lease = [], Lease(0, INITIAL_BALLOT, LEASE_DURATION_S)
+        for site in all_sites:
+            state = create_state(Holder(site, 1), acceptor, WitnessState(chain, chain), Identity(1))
+            self.sites.append(Site(self, site, replace(state, lease=lease)))
         for site in self.sites:
             site.store_weights([chain.anchor])
             site.apply_input(inputs.CatchUp())
@@ -217,6 +240,8 @@ class Cluster:
         changes = self._parse_changes(name, record, **options)
         if kind == "update":
             changes["weights_hash"] = name.encode()
+        witnessed = site.state.witnessed
+        changes["memberships"] = plan_memberships(record, witnessed, self.member_list, self.members)
         entry = create_child(record, Kind(kind), site.index, b"walk", **changes)
         site.store_weights([self._name_entry(name, entry).record])
         site.apply_input(inputs.ProposeChild(entry))
@@ -272,9 +297,43 @@ class Cluster:
     def run_site_close_survey(self, site, id="1"):
         site.apply_input(inputs.CloseSurvey(int(id)))
 
-    def run_site_resume(self, site):
-        site.apply_input(inputs.OpenResumption(1))
-        site.apply_input(inputs.RequestPromises())
+    def run_site_witness(self, site):
+        site.apply_input(inputs.StartWitnessRound(next(self._ids), site.state.committed))
+
+    def run_site_assume_witnessed(self, site):
+        """Stands for a round that a trace about something else leaves out."""
+        site.apply_input(inputs.LearnWitnessed(site.state.committed))
+
+    def run_site_request_confirmation(self, site, coordinator):
+        request = ConfirmationRequest(site.process.boot_id, site.time, is_urgent=True)
+        site.send(parse_sites(coordinator), request)
+
+    def run_site_call(self, site, phase):
+        site.apply_input(
+            inputs.RequestReplacement(next(self._ids), ReplacementPhase[phase.upper()])
+        )
+
+    def run_site_fence(self, site):
+        """Run all phases of a replacement among the reachable sites."""
+        for phase in ReplacementPhase:
+            self.run_site_call(site, phase.name)
+            for kind in ("ReplacementRequest", "ReplacementReply"):
+                self.run_deliver(kind)
+
+    def run_site_show_parents(self, site):
+        tails = [chain.tail for chain in replacement.list_parents(site.state, site)]
+        site.log(f"may extend {self.formatter.format_records(tails) or 'nothing'}")
+
+    def run_site_replace(self, site, name, parent, committee):
+        entry = self.entries[parent]
+        chain = replace(site.state.committed, entries=(entry,))
+        voters = self._parse_changes(name, entry.record, committee=committee)["next_acceptors"]
+        child = replacement.create_replacement_entry(site.state, site, chain, voters, stall_ms=0)
+        record = self._name_entry(name, child).record
+        signature = site.signing_key + encode_vote(record.hash, record.configuration)
+        site.apply_input(inputs.ProposeReplacement(child, signature))
+        if site.state.anchor.leased_step is not None:
+            site.log("delays the next publication")
 
     def run_site_read(self, site, round="yes"):
         site.read_ids.append(next(self._ids))
@@ -285,8 +344,8 @@ class Cluster:
     def run_site_start_round(self, site):
         site.apply_input(inputs.StartReadRound(next(self._ids)))
 
-    def run_site_rejoin(self, site, read):
-        site.apply_input(inputs.FinishRejoin(int(read)))
+    def run_site_rejoin(self, site):
+        site.apply_input(inputs.FinishRejoin())
 
     def run_site_install_manifest(self, site, generation="0", recovery=None):
         site.apply_input(inputs.InstallManifest(int(generation), self.entries.get(recovery)))

@@ -7,6 +7,7 @@ import msgspec
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol import inputs, outputs
 from parallax_walk.protocol.environment import Process
+from parallax_walk.protocol.forks import is_conflict
 from parallax_walk.protocol.holder import can_take_token
 from parallax_walk.protocol.inventory import Inventory
 from parallax_walk.protocol.machine import apply_input
@@ -28,7 +29,11 @@ def check_state(state):
     assert state.latest.chain.anchor == state.anchor
     assert state.latest.rank >= state.acceptor.accepted.rank
     assert all(entry.record.hash in state.uncommitted for entry in state.latest.chain.entries[1:])
-    assert all(copy_value(value) == value for value in (state.acceptor, state.identity))
+    assert all(
+        copy_value(value) == value for value in (state.acceptor, state.identity, state.witness)
+    )
+    assert state.witnessed.rank <= state.witness.acknowledged.anchor.rank <= state.anchor.rank
+    assert not is_conflict(state.witnessed, state.anchor)
     assert state.fork is None or copy_value(state.fork) == state.fork
     return state
 
@@ -46,9 +51,8 @@ class Site:
         self.cluster, self.index, self.state = cluster, index, state
         self.disk = self.empty_disk = self.backup = Disk(state, (), frozenset())
         self.site_keys = cluster.site_keys
-        self.manifest_serial = self.upgrade_removed_count = 0
-        self.is_connected = self.can_write = self.has_lease = True
-        self.has_lapsed_lease = False
+        self.manifest_serial = self.time = 0
+        self.is_connected = self.can_write = True
         # While False, durable outputs wait, and a restart loses the changes.
         self.finishes_writes = True
         self.stores_weights = self.expects_saves = True
@@ -60,6 +64,10 @@ class Site:
     @property
     def stored_generation(self):
         return self.disk.state.min_generation
+
+    @property
+    def member_list(self):
+        return self.cluster.member_list
 
     def get_membership(self):
         return self.cluster
@@ -89,7 +97,14 @@ class Site:
     def restart(self, disk, continuity, boot_id):
         stored = disk.state
         identity = renew_identity(stored.identity, continuity, boot_id)
-        values = stored.acceptor, identity, stored.authored, stored.fork, stored.min_generation
+        values = (
+            stored.acceptor,
+            stored.witness,
+            identity,
+            stored.authored,
+            stored.fork,
+            stored.min_generation,
+        )
         self.disk, self.state = disk, create_state(Holder(self.index, boot_id), *values)
         self.process = Process(boot_id, 0)
         self.read_ids, self.unwritten_rows, self.waiting_outputs = [], [], []
@@ -101,7 +116,7 @@ class Site:
             self.apply_input(inputs.TakeToken(self.expects_saves))
         self.apply_input(inputs.AcceptLatest())
         self.apply_input(inputs.AcknowledgeSaves())
-        while self.read_ids and is_read_confirmed(self.state, self.read_ids[0]):
+        while self.read_ids and is_read_confirmed(self.state, self, self.read_ids[0]):
             self.log(
                 f"answers read {self.read_ids.pop(0)} with step {self.state.anchor.published.step}"
             )
@@ -125,6 +140,10 @@ class Site:
             self.cluster.send_proposal(self.index, copy_value(ready.proposal), is_repeat=False)
         for output in ready.immediate_outputs:
             self.handle_output(output, "")
+        if (slot := ready.first_abandoned_slot) is not None:
+            self.log(f"abandons the rows from slot {slot} on")
+            rows = tuple(row for row in self.disk.rows if row.record.slot < slot)
+            self.disk = self.disk._replace(rows=rows)
         self.unwritten_rows += ready.rows
         self.waiting_outputs += ready.durable_outputs
         if self.finishes_writes:
@@ -159,10 +178,10 @@ class Site:
                 self.log(f"{prefix}advertises voter {voter_id}")
             case outputs.RequestAncestry(neighbors, slot):
                 self.log(f"{prefix}asks {format_sites(neighbors)} for the rows of slot {slot}")
-            case outputs.ReportSurvey((rule, missing_sites, restored_sites)):
-                line = f"finds rule {rule}" if rule else "finds that only `recover` can resume"
-                line += f", restored {format_sites(restored_sites)}" * bool(restored_sites)
-                self.log(line + f", waits for {format_sites(missing_sites)}" * bool(missing_sites))
+            case outputs.CallMembers(request):
+                self.send(self.cluster.reachable, request, prefix)
+            case outputs.AnswerCall(caller, reply):
+                self.send([caller], reply, prefix)
             case outputs.RecordHeartbeat(origin, proposal):
                 if self.cluster.shows_heartbeats:
                     kind = "proposal" if proposal else "request"

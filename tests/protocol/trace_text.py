@@ -48,7 +48,7 @@ class Formatter:
                 details = f"{names} in {format_ballot(ballot)}"
             case messages.Commit(committed):
                 details = self.format_chain(committed)
-            case messages.Reject((generation, term), ballot):
+            case messages.Reject((generation, _, term), ballot):
                 details = f"{format_ballot(ballot)} of term {generation}/{term}"
             case messages.PromiseRequest(committed, ballot, participants):
                 details = f"{format_ballot(ballot)} after {self.format_chain(committed)}"
@@ -60,13 +60,29 @@ class Formatter:
                 details += f", accepted {accepted}"
             case messages.ReadIndexRequest(round_id):
                 details = f"round {round_id}"
-            case messages.ReadIndexReply(round_id, voter_id, accepted):
+            case messages.ReadIndexReply(round_id, voter_id, accepted, has_lease):
                 details = f"round {round_id} as voter {voter_id}, {self.format_chain(accepted)}"
+                details += "" if has_lease else ", without a lease"
             case messages.SurveyReply(_, _, generation, report):
                 details = f"generation {generation}, voter {report.identity.voter_id}, "
                 details += f"latest {self.format_proposal(report.latest)}"
             case messages.AncestryReply(_, rows):
                 details = self.format_records(row.record for row in rows) or "without rows"
+            case messages.WitnessRequest(call_id, committed):
+                details = f"call {call_id} for {self.format_chain(committed)}"
+            case messages.WitnessReply(call_id, sites):
+                details = f"call {call_id}, {'counted' if sites else 'not counted'}"
+            case messages.Witnessed(record_hash):
+                details = self.names[record_hash]
+            case messages.ReplacementRequest(_, phase, ballot):
+                details = f"{phase.name.lower()} {format_ballot(ballot)}"
+            case messages.ReplacementReply(promised=ballot, committed=None):
+                details = f"refused, promised {format_ballot(ballot)}"
+            case messages.ReplacementReply(committed=committed, acknowledged=acknowledged):
+                details = f"{self.format_chain(committed)}, acknowledged "
+                details += self.format_chain(acknowledged) + ", lost state" * len(
+                    message.lost_sites
+                )
             case _:
                 details = ""
         return f"{type(message).__name__} {details}".strip()
@@ -78,6 +94,10 @@ class Formatter:
             yield f"commits {self.format_records(ready.committed_records)}"
             if omitted := set(ready.committed_records) - {row.record for row in ready.rows}:
                 yield f"stores no row for {self.format_records(omitted)}"
+        if new.witnessed != old.witnessed:
+            yield f"knows {self.format_records([new.witnessed])} as witnessed"
+        if new.lease != old.lease:
+            yield f"has a lease until {new.lease.expires_at:.0f} s"
         if new.identity != old.identity:
             flag = ", and has lost state" * new.identity.has_lost_state
             yield f"is voter {new.identity.voter_id}{flag}"
@@ -86,7 +106,7 @@ class Formatter:
             names = self.format_records(row.record for row in rows)
             yield f"stops at the fork {names}" if new.fork else "leaves the fork"
         if get_term_id(new.anchor) != get_term_id(old.anchor):
-            yield "enters term {}/{}".format(*get_term_id(new.anchor))
+            yield f"enters term {new.anchor.generation}/{new.anchor.child_term}"
         if (
             new.acceptor.chain.uncommitted_count
             and new.acceptor.chain.tail != old.acceptor.chain.tail

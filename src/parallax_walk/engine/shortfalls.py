@@ -12,6 +12,7 @@ from parallax_walk.protocol.state import ReplicaState
 from parallax_walk.status import PauseCause
 
 MAX_NAMED_SITE_COUNT = 10
+REMOVAL_EVENT = "a required site was removed"
 
 
 class Shortfall(NamedTuple):
@@ -100,6 +101,12 @@ class _Census:
     def _find_replacement_shortfall(self) -> Shortfall:
         if needs_every_member(self._state.anchor, self._memberships):
             count = self._count_missing(lambda size: size, self._witnesses | self._writable)
+            has_removed_acceptor = not self._context.topology.get_view().members.issuperset(
+                dict(self._state.anchor.child_acceptors)
+            )
+            if has_removed_acceptor and not self._writable <= self._witnesses:
+                reason = describe_needed_recovery(self._context, REMOVAL_EVENT)
+                return Shortfall(PauseCause.NEEDS_RECOVERY, reason)
             reason = "every site must answer to replace the acceptors"
         else:
             count = self._count_missing(quorums.get_replacement_quorum_size, self._witnesses)
@@ -116,7 +123,7 @@ class _Census:
     def _create_shortfall(self, cause: PauseCause, reason: str, count: int) -> Shortfall:
         if count <= len(self._absent):
             return Shortfall(cause, reason, self._absent if count else frozenset(), count)
-        lost_sites, event = sorted(self._writable - self._witnesses), "a required site was removed"
+        lost_sites, event = sorted(self._writable - self._witnesses), REMOVAL_EVENT
         if len(lost_sites) > MAX_NAMED_SITE_COUNT:
             event = f"{len(lost_sites)} sites lost state"
         elif lost_sites:

@@ -19,7 +19,7 @@ from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import TOKEN_PRIORITY
 from parallax_walk.protocol import candidate
 from parallax_walk.protocol.chain import Chain, TermId, get_term_id
-from parallax_walk.protocol.election import list_participants, select_elected_chain
+from parallax_walk.protocol.election import select_elected_chain
 from parallax_walk.protocol.inputs import OpenBallot, ProposeElected, RequestPromises
 from parallax_walk.protocol.records import Ballot, Kind, Record, Voter
 from parallax_walk.protocol.state import Candidacy
@@ -86,7 +86,7 @@ class Regenerator:
         self._search.poll()
 
     def _needs_resumption(self) -> bool:
-        return bool(list_participants(self._replica.state, self._replica.environment))
+        return self._replica.get_committee_status().needs_resumption
 
     def _is_regeneration_needed(self) -> bool:
         state = self._replica.state

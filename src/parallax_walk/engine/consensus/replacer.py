@@ -11,14 +11,12 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import TOKEN_PRIORITY
 from parallax_walk.protocol import replacement
-from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.committees import get_committee_size
-from parallax_walk.protocol.election import list_participants
 from parallax_walk.protocol.inputs import ProposeReplacement, RequestReplacement
 from parallax_walk.protocol.messages import MemberRequest, ReplacementPhase, ReplacementRequest
 from parallax_walk.protocol.quorums import has_replacement_quorum, list_memberships
-from parallax_walk.protocol.records import encode_vote, get_quorum_size
+from parallax_walk.protocol.records import Record, encode_vote, get_quorum_size
 from parallax_walk.protocol.state import Replacement
 from parallax_walk.protocol.witnessing import can_answer_call
 from parallax_walk.status import PauseCause
@@ -52,6 +50,7 @@ class Replacer:
         self._parent: Chain | None = None
         self._sources: list[int] = []
         self._unobtainable_hashes: set[bytes] = set()
+        replica.add_commit_listener(self._reset_backoff)
         calls.add_request_listener(self._observe_request)
 
     def list_pinned_hashes(self) -> list[bytes]:
@@ -59,10 +58,6 @@ class Replacer:
 
     def poll(self) -> None:
         now, state = self._context.get_time(), self._replica.state
-        if state.anchor.rank[:2] != self._configuration:
-            self._configuration, self._ballot_count = state.anchor.rank[:2], 0
-            self._needed_since = math.inf
-            self._withdraw(quiet_s=0)
         if (delay_s := self._get_delay_s()) is None:
             self._needed_since = math.inf
             if self.is_candidate:
@@ -79,16 +74,14 @@ class Replacer:
     def _get_delay_s(self) -> float | None:
         """Return how long a replacement must have been needed and possible, or None if it isn't."""
         replica, topology = self._replica, self._context.topology
-        state, anchor, view = replica.state, replica.anchor, topology.get_view()
+        state, status = replica.state, replica.get_committee_status()
         delay_s = timeouts.REPLACEMENT_DELAY_S
         if not state.awaits_replacement:
-            voters = list(filter(topology.is_present, anchor.child_acceptors))
-            if has_quorum(anchor, (voter for voter in voters if voter.site in view.durable)):
+            if status.has_writable_quorum or status.needs_resumption:
                 return None
-            if list_participants(state, replica.environment):
-                return None
-            if has_quorum(anchor, voters):
+            if status.has_running_quorum:
                 delay_s = timeouts.UNWRITABLE_REPLACEMENT_DELAY_S
+        anchor, view = replica.anchor, topology.get_view()
         memberships = list_memberships(anchor, self._context.member_list)
         has_answers = has_replacement_quorum(memberships, topology.get_witnesses())
         if replacement.needs_every_member(anchor, memberships):
@@ -202,6 +195,11 @@ class Replacer:
         context.log_event(
             events.CommitteeReplaced(record.slot, record.step, answer_count, site_ids)
         )
+
+    def _reset_backoff(self, records: list[Record]) -> None:
+        if (configuration := records[-1].rank[:2]) != self._configuration:
+            self._configuration, self._ballot_count, self._needed_since = configuration, 0, math.inf
+            self._withdraw(quiet_s=0)
 
     def _withdraw(self, quiet_s: float) -> None:
         self.is_candidate, self._parent = False, None

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from typing import Any, TypeVar, get_args
+from typing import Any, NamedTuple, TypeVar, get_args
 
 from parallax_walk.config.manifest_validation import is_retired_index
 from parallax_walk.engine import events
@@ -15,7 +15,9 @@ from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.migrations import protocol_state
 from parallax_walk.protocol import inputs, leases, machine
 from parallax_walk.protocol.acceptor import AcceptorState, learn_commit
+from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import Chain, Proposal, create_root_chain
+from parallax_walk.protocol.election import list_participants
 from parallax_walk.protocol.forks import Fork, may_have_other_history
 from parallax_walk.protocol.messages import ProtocolMessage, Votes
 from parallax_walk.protocol.outputs import (
@@ -51,6 +53,14 @@ _POLLED_FIELDS = (
 )
 
 
+class CommitteeStatus(NamedTuple):
+    """What the advertisements show about the acceptors of the open term."""
+
+    has_running_quorum: bool
+    has_writable_quorum: bool
+    needs_resumption: bool
+
+
 class Replica:
     """The attributes that `_set_state` assigns are those of `state`."""
 
@@ -71,6 +81,9 @@ class Replica:
         self.committed_at = context.get_time()
         # The slot of the first certificate that this process saw with the current step.
         self.step_slot = self.anchor.slot
+        self._committee_status = CommitteeStatus(False, False, False)
+        self._status_view: object = None
+        self._status_committee: object = None
         self._commit_listeners: list[CommitListener] = []
         self._witness_listeners: list[CommitListener] = []
         # The known records after the witnessed one, up to the anchor.
@@ -106,6 +119,20 @@ class Replica:
             f"the ledger has two histories: {_describe_record(first)} and "
             f"{_describe_record(second)} are both committed; run `parallax recover`"
         )
+
+    def get_committee_status(self) -> CommitteeStatus:
+        """Every poll asks, so the result lasts until the committee or an advertisement changes."""
+        topology, anchor = self._context.topology, self.anchor
+        view = topology.get_view()
+        if view is not self._status_view or anchor.child_acceptors != self._status_committee:
+            self._status_view, self._status_committee = view, anchor.child_acceptors
+            voters = list(filter(topology.is_present, anchor.child_acceptors))
+            self._committee_status = CommitteeStatus(
+                has_quorum(anchor, voters),
+                has_quorum(anchor, (voter for voter in voters if voter.site in view.durable)),
+                bool(list_participants(self.state, self.environment)),
+            )
+        return self._committee_status
 
     def add_commit_listener(self, listener: CommitListener) -> None:
         self._commit_listeners.append(listener)
