@@ -24,7 +24,6 @@ class RestoresSize(NamedTuple):
     ballot_count: int = 1
     has_hidden_restores: int = 1
     has_recovery: int = 0
-    is_first_start: int = 0
 
 
 class WitnessesSize(NamedTuple):

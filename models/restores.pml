@@ -1,5 +1,5 @@
 /*
- * Restores, resumption and recovery: which record follows the newest certificate.
+ * What the acceptors' disks alone prove: which record follows the newest certificate.
  *
  * token_protocol.pml checks chains and terms among voters that never forget. This model decides
  * one slot, and lets every acceptor reboot and be restored any number of times. A record is named
@@ -11,26 +11,18 @@
  *   BALLOT_COUNT         ballots after the holder's, at most 3: regenerations or resumptions
  *   HAS_HIDDEN_RESTORES  1 adds block-level restores with a reboot, which look like a power loss
  *   HAS_RECOVERY         1 makes the last ballot a `parallax recover`, whose fence is its promise
- *   IS_FIRST_START       1 makes the certificate genesis, which names no holder
  *
- * The members are the acceptors, the holder, its receiver, and a follower that only learns of
- * commits. The receiver was added by a manifest that the holder has, and that a restored candidate
- * may lack.
+ * witnesses.pml checks the rule that counts members. This model checks the three that count
+ * acceptors: the resumption of a small committee, the replacement for which every member answers
+ * and no acceptor is restored, and `recover`. A replacement appears as a resumption by all
+ * acceptors, whose votes stand for its witness round.
  */
 
-#define WITNESS_COUNT (COMMITTEE_SIZE - QUORUM_SIZE + 1)
-#define ACCEPTORS ((1 << COMMITTEE_SIZE) - 1)
-#define HOLDER (1 << COMMITTEE_SIZE)
-#define RECEIVER (2 << COMMITTEE_SIZE)
-#define FOLLOWER (4 << COMMITTEE_SIZE)
+#define BLOCKING_COUNT (COMMITTEE_SIZE - QUORUM_SIZE + 1)
 #define NO_RECORD 5
 
 #define bit(index) (1 << (index))
 #define has_bit(bits, index) (((bits) >> (index)) & 1)
-#define includes(bits, subset) (((bits) & (subset)) == (subset))
-#define count_bits(bits) (has_bit(bits, 0) + has_bit(bits, 1) + has_bit(bits, 2) + \
-    has_bit(bits, 3) + has_bit(bits, 4) + has_bit(bits, 5) + has_bit(bits, 6) + \
-    has_bit(bits, 7) + has_bit(bits, 8) + has_bit(bits, 9))
 
 /* Acceptors. Ballots and records are stored plus one, so that 0 means none. */
 mtype = { CONTINUOUS, REBOOTED, RESTORED };
@@ -57,21 +49,15 @@ byte missing_promise_count[4];
 
 /* The open survey, for ballot `survey`. Its counts are of the acceptors that have reported. */
 byte survey;
-byte asked_count, report_count, participant_count, witness_count;
+byte asked_count, report_count, participant_count, continuous_count;
 bool has_restored_voter;
 
 byte chosen;
 /* The record that `recover` adopted when it reported no loss, or NO_RECORD. */
 byte recovered;
-/* The holder has stored its proposal and the receiver its save, and neither is ever restored. */
-bool is_saved;
-/* The follower has stored the holder's update, and is never restored. */
-bool is_followed;
 
 /* Zero between atomic steps. */
 byte site, number, kept;
-short answering;
-bool knows_new_manifest;
 
 hidden int i, j, swapped, voter_count, hidden_count;
 
@@ -98,19 +84,15 @@ inline sort_sites() {
 }
 
 /*
- * Two records are chosen, or `recover` drops one and reports no loss, only if both of these hold:
- * 1. A quorum of acceptors lost a vote or a promise in restores that looked like a power loss. At
- *    the first start, one is enough.
- * 2. The holder or the receiver has lost its copy too, and the follower has none.
+ * Two records are chosen, or `recover` drops one and reports no loss, only if a quorum of
+ * acceptors lost a vote or a promise in restores that looked like a power loss.
  */
 inline check_conflict() {
     hidden_count = 0;
     for (i : 0 .. COMMITTEE_SIZE - 1) {
         hidden_count = hidden_count + (loss_level[i] == 2)
     };
-    assert(hidden_count >= (IS_FIRST_START -> 1 : QUORUM_SIZE));
-    assert(!is_saved);
-    assert(!is_followed)
+    assert(hidden_count >= QUORUM_SIZE)
 }
 
 inline check_recovery() {
@@ -207,44 +189,33 @@ inline add_report(s, is_writable) {
     report_count++;
     participant_count = participant_count + is_writable;
     admissions[s] = admissions[s] | is_writable << survey;
-    witness_count = witness_count + (continuity[s] == CONTINUOUS && is_writable);
+    continuous_count = continuous_count + (continuity[s] == CONTINUOUS && is_writable);
     has_restored_voter = has_restored_voter || continuity[s] == RESTORED;
     raise_best_ballot(s, survey);
     /* `recover` surveys once the reachable sites have stored its fence. */
     promised[s] = (is_recovery(survey) && is_writable -> survey + 1 : promised[s])
 }
 
-/* resumption.judge_reports. `answering` is the subset of the holder and the receiver that did. */
-#define has_holder_trace (is_saved && (answering & HOLDER))
-#define get_other_members \
-    (HOLDER | FOLLOWER | (knows_new_manifest || has_holder_trace -> RECEIVER : 0))
-#define has_witnesses (witness_count >= WITNESS_COUNT && \
+/* candidate.select_participants */
+#define has_blocking_set (continuous_count >= BLOCKING_COUNT && \
     (is_recovery(survey) || participant_count == QUORUM_SIZE))
-#define is_first_start (IS_FIRST_START && participant_count >= QUORUM_SIZE)
 /* An acceptor that cannot write could still vote in an earlier ballot later. */
-#define is_blackout (participant_count == COMMITTEE_SIZE && includes(answering, get_other_members))
-#define may_resume (has_witnesses || \
-    !is_recovery(survey) && !has_restored_voter && (is_first_start || is_blackout))
+#define has_all_acceptors (participant_count == COMMITTEE_SIZE)
+#define may_resume (has_blocking_set || \
+    !is_recovery(survey) && !has_restored_voter && has_all_acceptors)
 
-/* resumption.plan_resumption, or recovery.explain_loss. Nobody votes in a recovery. */
+/* Also recovery.explain_loss. Nobody votes in a recovery. */
 #define has_plan (may_resume && (is_recovery(survey) || participant_count >= QUORUM_SIZE) && \
-    2 * (report_count + count_bits(answering & get_other_members)) > \
-    COMMITTEE_SIZE + count_bits(get_other_members))
+    2 * report_count > COMMITTEE_SIZE)
 
-/* Of the other sites, only the receiver and the follower have the weights of the holder's update. */
 inline start_resumption() {
     is_started[survey] = true;
     is_resumption[survey] = true;
     missing_promise_count[survey] = (is_recovery(survey) -> 0 : participant_count);
-    if
-    :: (is_saved && (answering & RECEIVER) || is_followed && (answering & FOLLOWER)) &&
-       !best_ballot[survey] -> best_ballot[survey] = 1
-    :: else
-    fi;
     for (i : 0 .. COMMITTEE_SIZE - 1) {
         is_surveyed[i] = false
     };
-    survey = 0; asked_count = 0; report_count = 0; participant_count = 0; witness_count = 0;
+    survey = 0; asked_count = 0; report_count = 0; participant_count = 0; continuous_count = 0;
     has_restored_voter = false
 }
 
@@ -277,9 +248,6 @@ inline survey_acceptor() {
 }
 
 inline finish_survey() {
-    select(answering : 0 .. 7);
-    answering = answering << COMMITTEE_SIZE;
-    select(knows_new_manifest : 0 .. 1);
     if
     :: d_step { has_plan -> start_resumption() }
     :: else
@@ -306,22 +274,17 @@ inline run_ballot() {
 }
 
 active proctype network() {
-    d_step { is_started[0] = true; proposed[0] = !IS_FIRST_START };
+    d_step { is_started[0] = true; proposed[0] = 1 };
     do
     :: atomic {
         if
         :: survey && asked_count < COMMITTEE_SIZE -> survey_acceptor()
         :: survey && asked_count == COMMITTEE_SIZE -> finish_survey()
         :: !survey -> run_ballot()
-        :: !survey && chosen == 1 && !is_resumption[1] && !is_resumption[2] && !is_resumption[3] ->
-            if
-            :: is_saved = true
-            :: is_followed = true
-            fi
         fi;
         d_step {
             sort_sites();
-            site = 0; number = 0; kept = 0; answering = 0; knows_new_manifest = false
+            site = 0; number = 0; kept = 0
         }
        }
     od

@@ -13,7 +13,6 @@ READER = PIPELINE._replace(ballot_count=0, has_reader=1)
 RESTORES = RestoresSize(committee_size=5, quorum_size=3)
 DETECTED_RESTORES = RestoresSize(has_hidden_restores=0)
 TWO_RESUMPTIONS = DETECTED_RESTORES._replace(ballot_count=2)
-FIRST_START = TWO_RESUMPTIONS._replace(is_first_start=1)
 RECOVERY = RESTORES._replace(has_recovery=1)
 VERSIONS = VersionsSize()
 
@@ -21,7 +20,6 @@ VERSIONS = VersionsSize()
 FORK = "lineage|copy_count"
 STALE_READ = "confirmation_count"
 DETECTABLE_LOSS = "hidden_count"
-LOST_SAVE = "is_saved"
 
 # Name: size, original text, replacement, and a variable of the assertion that must fail.
 MUTANTS = {
@@ -92,12 +90,12 @@ MUTANTS = {
         RestoresSize(ballot_count=2),
         "continuity[s] = (is_detected -> RESTORED : REBOOTED)",
         "continuity[s] = (is_detected -> RESTORED : CONTINUOUS)",
-        LOST_SAVE,
+        DETECTABLE_LOSS,
     ),
     "blackout_needs_only_a_quorum": (
         RestoresSize(),
-        "(participant_count == COMMITTEE_SIZE &&",
-        "(participant_count >= QUORUM_SIZE &&",
+        "(participant_count == COMMITTEE_SIZE)",
+        "(participant_count >= QUORUM_SIZE)",
         DETECTABLE_LOSS,
     ),
     "blackout_ignores_detected_restores": (
@@ -106,40 +104,22 @@ MUTANTS = {
         "&&",
         DETECTABLE_LOSS,
     ),
-    "rebooted_acceptors_count_as_witnesses": (
+    "rebooted_acceptors_count_as_continuous": (
         RestoresSize(),
         "(continuity[s] == CONTINUOUS && is_writable)",
         "(continuity[s] != RESTORED && is_writable)",
-        LOST_SAVE,
+        DETECTABLE_LOSS,
     ),
-    "blackout_without_the_receiver": (
-        RestoresSize(),
-        "includes(answering, get_other_members)",
-        "includes(answering, HOLDER | FOLLOWER)",
-        LOST_SAVE,
-    ),
-    "blackout_without_the_follower": (
-        RestoresSize(),
-        "includes(answering, get_other_members)",
-        "includes(answering, get_other_members & ~FOLLOWER)",
-        "is_followed",
-    ),
-    "too_few_witnesses": (
+    "too_few_continuous_acceptors": (
         DETECTED_RESTORES,
-        "(witness_count >= WITNESS_COUNT &&",
-        "(witness_count >= WITNESS_COUNT - 1 &&",
+        "(continuous_count >= BLOCKING_COUNT &&",
+        "(continuous_count >= BLOCKING_COUNT - 1 &&",
         DETECTABLE_LOSS,
     ),
     "acceptor_that_cannot_write_is_left_unfenced": (
         RestoresSize(ballot_count=2),
-        "(participant_count == COMMITTEE_SIZE &&",
-        "(report_count == COMMITTEE_SIZE &&",
-        DETECTABLE_LOSS,
-    ),
-    "first_start_ignores_detected_restores": (
-        FIRST_START,
-        "!has_restored_voter && (is_first_start || is_blackout)",
-        "is_first_start",
+        "(participant_count == COMMITTEE_SIZE)",
+        "(report_count == COMMITTEE_SIZE)",
         DETECTABLE_LOSS,
     ),
     "recover_trusts_any_majority": (
@@ -175,7 +155,6 @@ SIZES = [
     READER,
     RESTORES,
     TWO_RESUMPTIONS,
-    FIRST_START,
     RECOVERY,
     VERSIONS,
 ]

@@ -5,7 +5,7 @@ import pytest
 from models.check import WitnessesSize, check_model, read_model
 
 ONE_BALLOT = WitnessesSize(record_count=2)
-TWO_BALLOTS = WitnessesSize(record_count=4, ballot_count=2)
+TWO_BALLOTS = WitnessesSize(record_count=3, ballot_count=2)
 WIPE = WitnessesSize(wipe_count=1)
 ROLLBACK = WitnessesSize(5, 3, 4, record_count=2, rollback_count=1)
 SMALL = WIPE._replace(quorum_size=2)
