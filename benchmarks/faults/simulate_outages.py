@@ -2,9 +2,9 @@
 
 Usage: python -m benchmarks.faults.simulate_outages EXPERIMENT SCENARIO [options]
 cut: isolates the holder's region for 15 s, repeatedly. loss: destroys one region per run.
-pair: destroys each pair of regions in turn. restore: a blackout follows a save, the acceptors are
-restored at block level, and the receiver's region stays off for a while. If the status asks
-for `parallax recover` after its return, that runs at once.
+pair: destroys each pair of regions in turn. images: a bare majority saves; after a blackout, the
+fewest of its members return with all others, and all but one of them from unnoticed disk images.
+churn: the rate of saves while 5% of the members are down and others reboot, against none down.
 Times are simulated. There are no readers or versions, and CPU time is zero except for the codec.
 """
 
@@ -16,22 +16,22 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import combinations
 from pathlib import Path
+from random import Random
 
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.pauses import get_pause
-from parallax_walk.status import PauseCause
-from parallax_walk.testbed.scenario import Readers, load_scenario
-from parallax_walk.testbed.simulator.authority import SimulatedAuthority
+from parallax_walk.testbed.scenario import Readers, find_components, load_scenario
 from parallax_walk.testbed.simulator.checker import has_synced_weights
 from parallax_walk.testbed.simulator.runner import GC_THRESHOLD
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.thresholds import get_answer_count, get_witness_count
 
 NO_PUBLICATION_INTERVAL_S = 1e6
 OUTAGE_S = 15.0
 TARGET_STALL_S = 10.0
+DOWN_SHARE, REBOOT_S = 0.05, 30.0
 
 
 def start_walk(arguments, seed):
@@ -136,48 +136,84 @@ def measure_pair_loss(arguments, seed):
     return [outage | {"lost_acceptors": acceptor_count, "read_s": min(read_times, default=None)}]
 
 
-def measure_restore(arguments, seed):
-    """The checker raises on a fork or a lost save, unless the conflict is exempt."""
+def shrink_connected(simulation, kept_sites, count):
+    """Return `count` connected sites, or as few as possible, that include `kept_sites`."""
+    sites = set(simulation.hosts)
+    pairs = [(str(link.a), str(link.b)) for link in simulation.manifest.links]
+    candidates = sorted(sites - kept_sites)
+    simulation.random.shuffle(candidates)
+    for site in candidates * 4:
+        if len(sites) > count and len(find_components([*map(str, sites - {site})], pairs)) == 1:
+            sites.discard(site)
+    return sites
+
+
+def measure_images(arguments, seed):
+    """The checker raises on a fork, a lower step or a lost save, unless the conflict is exempt."""
     simulation, _ = start_walk(arguments, seed)
     loop, checker, machines = simulation.loop, simulation.checker, simulation.machines
-    backups = [machine.disk.create_backup() for machine in machines]
-    saved_count = len(checker.saved) + 1 + seed % 3
-    loop.run_until(lambda: len(checker.saved) >= saved_count, 60)
-    record = next(reversed(checker.saved.values()))
-    region = list_region_sites(simulation, record.next_holder.site)
-    restored = [site for site, _ in record.acceptors if site != record.next_holder.site]
+    images, sites = [machine.disk.create_backup() for machine in machines], set(simulation.hosts)
+    acceptors = set(dict(checker.chosen[-1].child_acceptors))
+    witnesses = shrink_connected(simulation, acceptors, get_witness_count(len(sites)))
+    for site in sorted(sites - witnesses):
+        simulation.stop_site(site, is_silent=False)
+    saved_count = len(checker.saved) + 8
+    if not loop.run_until(lambda: len(checker.saved) >= saved_count, 120):
+        raise RuntimeError(f"{len(witnesses)} members saved fewer than 8 updates")
+    receiver = next(reversed(checker.saved.values())).next_holder.site
+    kept_sites = sites - witnesses | acceptors | {receiver}
+    answering = shrink_connected(simulation, kept_sites, get_answer_count(len(sites)))
+    restored = answering & witnesses - {receiver}
     for machine in machines:
         simulation.stop_site(machine.site, is_silent=True)
-        if machine.site in restored[: 5 + seed % 3]:
-            machine.restore_disk(backups[machine.site], False, loop.now)
+        if machine.site in restored:
+            machine.restore_disk(images[machine.site], False, loop.now)
         machine.reboot()
-    for site in simulation.hosts.keys() - region:
+    for site in sorted(answering):
         simulation.start_site(site)
-    saved_count = len(checker.saved)
-    loop.run_for(2 * OUTAGE_S)
-    pause = get_pause(simulation.hosts[min(simulation.hosts.keys() - region)].engine)
+    saved_count, start = len(checker.saved), loop.now
+    # A certificate can expose an acceptor's image, and its site then counts only after a round.
+    needs_others = not loop.run_until(lambda: len(checker.saved) > saved_count, OUTAGE_S)
+    for site in sorted(sites):
+        simulation.start_site(site)
+    has_resumed = loop.run_until(lambda: len(checker.saved) > saved_count, 120)
     result = {
-        "saves_while_off": len(checker.saved) - saved_count,
-        "names_only_the_region": bool(pause and set(pause.sites) <= region),
+        "rollbacks": len(restored),
+        "needs_other_members": needs_others,
+        "stall_s": loop.now - start if has_resumed else None,
     }
-    start = loop.now
-    for site in sorted(region):
-        simulation.start_site(site)
-    observer = simulation.hosts[min(region)].engine
-
-    def has_resumed():
-        return len(checker.saved) > saved_count
-
-    def needs_recovery():
-        return (pause := get_pause(observer)) and pause.cause is PauseCause.NEEDS_RECOVERY
-
-    loop.run_until(lambda: has_resumed() or needs_recovery(), 120)
-    result["needs_recovery"] = bool(needs_recovery())
-    if result["needs_recovery"]:
-        SimulatedAuthority(simulation).start_recovery()
-    stall_s = loop.now - start if loop.run_until(has_resumed, 120) else None
+    loop.run_for(5)
     lost_count = sum(not checker.history.newest.has_retained(r) for r in checker.saved.values())
-    return [result | {"stall_s": stall_s, "lost_saves": lost_count, "is_exempt": checker.is_exempt}]
+    return [result | {"lost_saves": lost_count, "is_exempt": checker.is_exempt}]
+
+
+def measure_churn(arguments, seed):
+    """Even runs have no fault, and each odd run adds them to the run before it."""
+    simulation, _ = start_walk(arguments, seed // 2)
+    loop, history, random = simulation.loop, simulation.checker.history, Random(seed)
+    sites = random.sample(sorted(simulation.hosts), len(simulation.hosts))
+    down_count = round(DOWN_SHARE * len(sites))
+
+    def reboot_sites():
+        while True:
+            yield random.expovariate(1 / arguments.reboot_interval_s)
+            site = random.choice(sites[down_count:])
+            loop.call_later(REBOOT_S, None, simulation.hold_site(site, is_silent=True))
+            simulation.machines[site].reboot()
+
+    if seed % 2:
+        for site in sites[:down_count]:
+            simulation.hold_site(site, is_silent=False)
+        loop.run_script(reboot_sites())
+    loop.run_for(5)
+    first_slot = history.witnessed.slot + 1
+    loop.run_for(arguments.duration_s)
+    records = history.newest.records[first_slot : history.witnessed.slot + 1]
+    train_s = sum(record.visit.train_s for record in records if record.visit)
+    name = "churn" if seed % 2 else "baseline"
+    shares = dict.fromkeys(["baseline_ceiling_share", "churn_ceiling_share"])
+    shares[f"{name}_ceiling_share"] = train_s / arguments.duration_s
+    return [shares | {"updates": sum(bool(record.visit) for record in records)}]
 
 
 def measure_throughput(arguments, seed):
@@ -215,7 +251,8 @@ def main():
         "cut": measure_cuts,
         "loss": measure_loss,
         "pair": measure_pair_loss,
-        "restore": measure_restore,
+        "images": measure_images,
+        "churn": measure_churn,
         "throughput": measure_throughput,
     }
     parser = argparse.ArgumentParser(description=__doc__)
@@ -225,6 +262,8 @@ def main():
     parser.add_argument("--parameters", type=int, default=16, help="size of the adapter")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--cuts", type=int, default=10, help="cuts in each run")
+    parser.add_argument("--duration-s", type=float, default=120, help="of each run of churn")
+    parser.add_argument("--reboot-interval-s", type=float, default=5, help="the mean, in churn")
     parser.add_argument("--jobs", type=int, default=3)
     arguments = parser.parse_args()
     measure = partial(experiments[arguments.experiment], arguments)
