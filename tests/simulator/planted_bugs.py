@@ -1,11 +1,13 @@
 """Bugs that the simulator must catch. Each is installed with monkeypatch."""
 
+import inspect
+import textwrap
 from collections.abc import Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from parallax_walk.engine import pauses
+from parallax_walk.engine import pauses, site
 from parallax_walk.engine.consensus import recovery, replica
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.writer import DurableWriter
@@ -16,16 +18,17 @@ from parallax_walk.engine.visits.early_visit import EarlyVisit
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.protocol import (
     candidate,
-    election,
     holder,
     learning,
     leases,
+    quorums,
     reads,
     records,
     rejoin,
-    resumption,
+    saves,
     startup,
     voting,
+    witnessing,
 )
 from parallax_walk.protocol.acceptor import accept_proposal
 from parallax_walk.protocol.records import INITIAL_BALLOT
@@ -65,8 +68,22 @@ def disable_fencing(monkeypatch):
     monkeypatch.setattr(voting, "accept_proposal", accept_any_ballot)
 
 
+def mutate_function(monkeypatch, function, original, mutated):
+    """Replace the text `original` in the source of `function`, wherever it was imported."""
+    source = textwrap.dedent(inspect.getsource(function))
+    assert source.count(original) == 1
+    namespace = dict(function.__globals__)
+    exec(source.replace(original, mutated), namespace)
+    monkeypatch.setattr(function, "__code__", namespace[function.__name__].__code__)
+
+
 def acknowledge_before_commit(monkeypatch):
     monkeypatch.setattr(holder, "PendingSave", lambda entry, is_committed: PendingSave(entry, True))
+    acknowledge_before_witness_round(monkeypatch)
+
+
+def acknowledge_before_witness_round(monkeypatch):
+    mutate_function(monkeypatch, saves.acknowledge_saves, "record.slot <= witnessed.slot", "True")
 
 
 def ignore_accepted_records(monkeypatch):
@@ -136,62 +153,50 @@ def treat_restore_as_reboot(monkeypatch):
     misread_continuity(monkeypatch, Continuity.RESTORED, Continuity.REBOOTED)
 
 
-def change_decisions(monkeypatch, change):
-    monkeypatch.setattr(
-        election, "judge_reports", lambda *args: change(resumption.judge_reports(*args))
+def shrink_witness_quorum(monkeypatch):
+    mutate_function(monkeypatch, quorums.has_witness_quorum, "len(item & sites)", "1 + len(sites)")
+
+
+def shrink_replacement_quorum(monkeypatch):
+    monkeypatch.setattr(quorums, "MIN_SHARED_COUNT", 3)
+
+
+def wait_for_every_member(monkeypatch):
+    monkeypatch.setattr(quorums, "REPLACEMENT_PERCENT", 100)
+
+
+def count_witnesses_that_lost_state(monkeypatch):
+    mutate_function(monkeypatch, witnessing.receive_request, "state.identity.has_lost_state", "0")
+
+
+def acknowledge_round_before_write(monkeypatch):
+    mutate_function(monkeypatch, witnessing.receive_request, "durable_outputs", "immediate_outputs")
+
+
+def rejoin_without_round(monkeypatch):
+    monkeypatch.setattr(startup, "is_committee_always_fenced", lambda memberships: True)
+
+
+def drop_old_members_at_once(monkeypatch):
+    mutate_function(
+        monkeypatch, quorums.plan_memberships, "(*lists, manifest_list)", "(manifest_list,)"
     )
 
 
-def skip_missing_sites(monkeypatch, rule):
-    change_decisions(
-        monkeypatch, lambda item: resumption.ResumptionDecision(rule) if item.rule is rule else item
-    )
-
-
-def resume_blackout_without_all_acceptors(monkeypatch):
-    skip_missing_sites(monkeypatch, resumption.Rule.BLACKOUT)
-
-
-def resume_blackout_without_one_member(monkeypatch):
-    change_decisions(
-        monkeypatch,
-        lambda item: (
-            item._replace(missing_sites=frozenset()) if len(item.missing_sites) == 1 else item
-        ),
-    )
-
-
-def resume_without_witnesses(monkeypatch):
-    change_decisions(
-        monkeypatch,
-        lambda item: (
-            resumption.ResumptionDecision(resumption.Rule.BLACKOUT) if item.restored_sites else item
-        ),
-    )
-
-
-def demand_needless_recovery(monkeypatch):
-    change_decisions(
-        monkeypatch,
-        lambda item: item._replace(rule=None) if item.rule is resumption.Rule.BLACKOUT else item,
-    )
-
-
-def ignore_receivers(monkeypatch):
-    monkeypatch.setattr(resumption, "list_receivers", lambda chain: [])
+def serve_unwitnessed_version(monkeypatch):
+    monkeypatch.setattr(site, "create_witnessed_view", lambda view: view)
 
 
 def read_without_lease(monkeypatch):
-    monkeypatch.setattr(leases.MajorityLease, "is_valid", lambda lease, now: True)
-    monkeypatch.setattr(leases.MajorityLease, "is_lapsed", lambda lease, now: False)
+    monkeypatch.setattr(reads, "get_remaining_lease_s", lambda *arguments: 1.0)
+
+
+def publish_without_delay(monkeypatch):
+    monkeypatch.setattr(leases, "may_publish", lambda *arguments: True)
 
 
 def recover_without_delay(monkeypatch):
     monkeypatch.setattr(recovery, "RECOVERY_DELAY_S", 0.0)
-
-
-def ignore_reported_proposals(monkeypatch):
-    monkeypatch.setattr(resumption, "list_obtainable_proposals", lambda committed, reports: ())
 
 
 def ignore_forgotten_votes(monkeypatch):
@@ -215,8 +220,8 @@ def conceal_loss(monkeypatch):
 
 
 def name_reachable_sites(monkeypatch):
-    def create_pause(context, cause, reason, *args):
-        return pauses.Pause(cause, reason, (context.site,), 1)
+    def create_pause(context, shortfall):
+        return pauses.Pause(shortfall.cause, shortfall.reason, (context.site,), 1)
 
     monkeypatch.setattr(pauses, "_create_pause", create_pause)
 
@@ -254,6 +259,12 @@ PLANTED_BUGS = [
     PlantedBug(shrink_quorum, ("partition",), "P1: .* without a quorum"),
     PlantedBug(disable_fencing, ("message_faults", "pause", "partition"), "P1: .* promise|P4"),
     PlantedBug(acknowledge_before_commit, ("kill",), "P2: .* not chosen"),
+    PlantedBug(acknowledge_before_witness_round, ("kill",), "P2: .* not witnessed"),
+    PlantedBug(shrink_witness_quorum, ("permanent_loss", "kill"), "P2: .* as witnessed by"),
+    PlantedBug(count_witnesses_that_lost_state, ("wipe",), "P2: .* as witnessed by"),
+    PlantedBug(acknowledge_round_before_write, ("slow_disk",), "P2: .* as witnessed by"),
+    PlantedBug(drop_old_members_at_once, ("add_site",), "P2: .* drops a list"),
+    PlantedBug(serve_unwitnessed_version, ("slow_disk",), "P3: .* unwitnessed"),
     PlantedBug(ignore_accepted_records, ("kill", "crash_point"), "P4: "),
     PlantedBug(let_wiped_site_vote, ("wipe",), "P1: .* does not name its store"),
     PlantedBug(vote_before_write, ("power_loss",), "P2: .* unsynced"),
@@ -264,7 +275,8 @@ PLANTED_BUGS = [
     PlantedBug(starve_last_site, ("clock_jump",), "P5: "),
     PlantedBug(never_suspect_holder, ("kill",), "liveness: no update"),
     PlantedBug(keep_voter_id_after_reboot, ("blackout",), "P1: .* kept its voter id"),
-    PlantedBug(demand_needless_recovery, ("restore", "blackout"), "liveness: .*needs_recovery"),
+    PlantedBug(wait_for_every_member, ("wipe", "blackout"), "liveness: .*needs_recovery"),
+    PlantedBug(wait_for_every_member, ("absence", "blackout"), "liveness: .*no_evidence"),
     PlantedBug(ignore_recovery_fence, ("recover",), "P2: recover reported no loss"),
     PlantedBug(name_reachable_sites, ("permanent_loss", "blackout"), "liveness: no update"),
     PlantedBug(repeat_rollback, ("rollback",), "P2: .* repeats a rollback"),

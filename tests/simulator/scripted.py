@@ -14,6 +14,7 @@ from parallax_walk.testbed.simulator.authority import MAX_LEASE_WAIT_S, Simulate
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.testbed.simulator.stalls import find_false_pause
+from parallax_walk.walk.state import decode_walk_state
 
 RESTORE_METHODS = ("file_copy", "file_copy_and_reboot", "block", "block_and_reboot")
 
@@ -63,6 +64,12 @@ class ScriptedSimulation(Simulation):
     def list_acceptors(self):
         return [voter.site for voter in self.checker.chosen[-1].child_acceptors]
 
+    def get_route(self):
+        """Return the holder and the sites that follow it."""
+        holder = self.checker.chosen[-1].next_holder.site
+        entry = self.hosts[holder].engine.replica.latest.chain.entries[-1]
+        return decode_walk_state(entry.walk_state).route
+
     def list_others(self, sites):
         return [site for site in self.sites if site not in sites]
 
@@ -97,6 +104,11 @@ class ScriptedSimulation(Simulation):
             if "reboot" in method:
                 self.machines[site].reboot()
 
+    def wipe_sites(self, sites):
+        self.stop_sites(sites)
+        for site in sites:
+            self.machines[site].wipe_disk(self.create_disk(), self.loop.now)
+
     def expect_pause(self, duration_s=15):
         """Return a running site's pause, after all have reported a true one without progress."""
         step = self.checker.chosen[-1].step
@@ -124,6 +136,13 @@ class ScriptedSimulation(Simulation):
         assert self.run_recover().may_have_lost_saved_updates
         self.wait_for_saves(3)
         return not all(map(self.checker.history.newest.has_retained, self.checker.saved.values()))
+
+    def expect_no_loss(self):
+        """A certificate can expose disk images, whose sites may then be needed for a quorum."""
+        count = len(self.checker.saved) + 3
+        if not self.loop.run_until(lambda: len(self.checker.saved) >= count, 10):
+            assert not self.expect_recovery()
+        assert not self.checker.exemption_count
 
     def set_isolated(self, sites, is_isolated):
         outbound = self.links.list_crossing(sites)

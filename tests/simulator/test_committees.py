@@ -14,7 +14,6 @@ from parallax_walk.status import PauseCause
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
-from parallax_walk.testbed.simulator.stalls import _is_recovery_justified
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
 from parallax_walk.walk import placement
 from parallax_walk.walk.state import decode_walk_state
@@ -167,7 +166,7 @@ def test_site_that_is_added_to_an_idle_walk_becomes_a_voter(spare_site):
 
 
 @pytest.mark.parametrize("is_removed", [False, True])
-def test_site_that_is_added_and_removed_during_a_blackout_requires_recovery(spare_site, is_removed):
+def test_site_that_is_added_and_removed_during_a_blackout_needs_no_recovery(spare_site, is_removed):
     simulation = ScriptedSimulation(6)
     founders = list(range(5))
     simulation.cut_power(founders)
@@ -178,11 +177,7 @@ def test_site_that_is_added_and_removed_during_a_blackout_requires_recovery(spar
     simulation.start_sites(founders)
     for site in founders:
         simulation.install_newest_manifest(site)
-    assert _is_recovery_justified(simulation, 0) == is_removed
-    if is_removed:
-        assert not simulation.expect_recovery()
-    else:
-        simulation.expect_resumption()
+    simulation.expect_resumption()
 
 
 def get_region_pair_load(record):
@@ -233,24 +228,28 @@ def test_stopped_acceptors_are_replaced_while_an_import_is_awaited():
     assert simulation.get_pause(holder).cause is PauseCause.AWAITS_IMPORT
 
 
-@pytest.mark.parametrize(
-    "has_current_manifest",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="no image names the added site")
-        ),
-    ],
-)
-def test_images_of_all_founders_wait_for_a_site_added_later(spare_site, has_current_manifest):
+@pytest.mark.parametrize("guard", ["manifest", "marker", None])
+def test_images_of_all_founders_beside_a_site_added_later(spare_site, guard):
+    """Without a guard, the founders are in the state of a blackout before the addition."""
     simulation, founders = ScriptedSimulation(5), range(4)
     backups, old_manifest = simulation.create_backups(), simulation.machines[0].signed_manifest
     simulation.authority.add_site()
     simulation.wait_for_saves(30)
     simulation.stop_sites(simulation.sites)
     simulation.restore_sites(founders, backups, "block_and_reboot")
-    manifest = next(reversed(simulation.manifests)) if has_current_manifest else old_manifest
+    simulation.machines[0].disk.has_changed_marker = guard == "marker"
+    manifest = next(reversed(simulation.manifests)) if guard == "manifest" else old_manifest
     for site in founders:
         simulation.machines[site].signed_manifest = manifest
     simulation.start_sites(founders)
-    assert simulation.expect_pause().sites == (4,)
+    if guard:
+        assert simulation.expect_pause().sites == ((4,) if guard == "manifest" else ())
+        simulation.start_site(4)
+        simulation.install_newest_manifest(0)
+        simulation.expect_no_loss()
+    else:
+        assert simulation.loop.run_until(lambda: simulation.checker.is_exempt, 15)
+        simulation.start_site(4)
+        simulation.install_newest_manifest(0)
+        simulation.loop.run_for(10)
+        assert {simulation.get_pause(site).cause for site in simulation.sites} == {PauseCause.FORK}

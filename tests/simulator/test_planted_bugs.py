@@ -7,45 +7,44 @@ from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.runner import run_schedule
 from parallax_walk.testbed.simulator.schedule import draw_schedule
 from tests.simulator import planted_bugs as bugs
+from tests.simulator import test_disk_images as image_cases
 from tests.simulator import test_ledger_sync as ledger_cases
 from tests.simulator import test_lookahead as lookahead_cases
 from tests.simulator import test_reads_across_recovery as read_cases
 from tests.simulator import test_restores as cases
+from tests.simulator import test_unattended as fleet_cases
 
 MAX_SCHEDULE_COUNT = 150
-FORK = ViolationError, "P4: two records"
+FORK = ViolationError, "P4: the witnessed slot"
 STALE_READ = ViolationError, "P3: .* served step"
 OLD_ACCEPTORS = read_cases.test_returning_acceptors_confirm_no_read_of_the_old_generation
-STALE_MAJORITY = cases.test_restored_acceptors_in_a_stale_majority_wait_for_the_others
-ALL_RESTORED = cases.test_restore_of_all_sites_needs_recover_if_the_last_receiver_shows_it
 # Bugs that drawn schedules expose too rarely: the scripted case that must fail, and its error.
 DIRECTED_BUGS = {
-    bugs.treat_restore_as_reboot: (partial(ALL_RESTORED, "file_copy_and_reboot"), *FORK),
-    bugs.resume_blackout_without_one_member: (
-        cases.test_images_of_all_other_sites_wait_for_the_member_that_has_the_saves,
+    bugs.treat_restore_as_reboot: (
+        lambda: image_cases.restore_every_disk(guarded_count=12)[0].expect_pause(),
         *FORK,
     ),
-    bugs.resume_blackout_without_all_acceptors: (
-        partial(STALE_MAJORITY, 3, "block_and_reboot"),
+    bugs.shrink_replacement_quorum: (
+        image_cases.test_images_that_one_answer_fewer_would_trust_wait_for_that_answer,
         *FORK,
+    ),
+    bugs.rejoin_without_round: (
+        fleet_cases.test_wiped_majority_beside_a_replaced_committee_saves_nothing,
+        *FORK,
+    ),
+    bugs.publish_without_delay: (
+        fleet_cases.test_suspended_committee_confirms_no_read_after_its_successor_has_published,
+        *STALE_READ,
     ),
     bugs.read_without_lease: (partial(OLD_ACCEPTORS, "partition"), *STALE_READ),
     bugs.recover_without_delay: (partial(OLD_ACCEPTORS, "suspension"), *STALE_READ),
-    bugs.ignore_receivers: (
-        partial(ALL_RESTORED, "block_and_reboot"),
-        *FORK,
-    ),
-    bugs.ignore_reported_proposals: (
-        cases.test_record_without_a_certificate_outlives_the_restore_of_its_voters,
-        *FORK,
-    ),
     bugs.ignore_forgotten_votes: (
         cases.test_certificate_exposes_a_hidden_restore_after_a_blackout,
         AssertionError,
-        "did not pause",
+        "was not detected",
     ),
     bugs.ignore_second_history: (
-        cases.test_second_first_start_stops_all_sites_when_an_intact_one_returns,
+        image_cases.test_return_of_a_disk_with_the_lost_saves_stops_all_sites,
         AssertionError,
         "did not stop",
     ),
@@ -90,18 +89,4 @@ def test_planted_bug_fails_its_scripted_case(install, monkeypatch):
     run_case, error_type, pattern = DIRECTED_BUGS[install]
     install(monkeypatch)
     with pytest.raises(error_type, match=pattern):
-        run_case()
-
-
-@pytest.mark.parametrize(
-    "run_case",
-    [
-        cases.test_saves_of_an_island_that_is_then_restored_are_lost_only_by_recover,
-        partial(cases.test_rebooted_disks_prove_nothing_beside_a_detected_restore, 1),
-    ],
-    ids=["restored_island", "one_detected_image"],
-)
-def test_exemption_hides_no_loss_after_a_detected_restore(run_case, monkeypatch):
-    bugs.resume_without_witnesses(monkeypatch)
-    with pytest.raises(ViolationError, match="P4: two records"):
         run_case()

@@ -1,13 +1,9 @@
-"""The exemption orders a site's restore and its start, also at the same simulated time."""
+"""The checker orders a site's restore and its start, also at the same simulated time."""
 
-import pytest
-
-from parallax_walk.protocol.records import Holder, Voter
+from parallax_walk.protocol.records import Voter
 from parallax_walk.status import PauseCause
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
-from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.machine import Machine
-from tests.simulator import planted_bugs as bugs
 from tests.simulator.scripted import ScriptedSimulation
 
 SITE = 2
@@ -46,17 +42,9 @@ def test_restore_after_the_start_of_a_voter_pauses_the_walk():
     assert simulation.expect_pause().cause is PauseCause.NEEDS_RECOVERY
 
 
-def test_resumption_despite_a_restore_after_the_start_of_a_voter_is_not_exempt(monkeypatch):
-    simulation = restore_images_after_recovery(is_site_restored_again=True)
-    bugs.resume_without_witnesses(monkeypatch)
-    with pytest.raises(ViolationError, match="P4: two records"):
-        simulation.loop.run_for(20)
-
-
 def test_wipe_affects_only_the_processes_that_started_before_it():
     machine, boot_ids = Machine(0, SimulatedDisk(1), clock_rate=1.0), (10, 11)
     machine.record_start(boot_ids[0], now=5.0)
     machine.wipe_disk(SimulatedDisk(2), now=5.0)
     machine.record_start(boot_ids[1], now=5.0)
     assert [machine.is_damaged_as(Voter(0, item)) for item in boot_ids] == [True, False]
-    assert [machine.is_unrepaired_since(Holder(0, item)) for item in boot_ids] == [True, False]

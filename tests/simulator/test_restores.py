@@ -1,4 +1,4 @@
-"""Restores that could fork the ledger or lose saved updates must pause the walk."""
+"""Restores that could fork the ledger or lose saved updates lose nothing, or pause the walk."""
 
 import pytest
 
@@ -6,21 +6,21 @@ from parallax_walk.engine.messages import Propose
 from parallax_walk.protocol.rejoin import MAX_FORMER_ID_COUNT
 from parallax_walk.protocol.spending import Account, Spending
 from parallax_walk.status import PauseCause
-from parallax_walk.storage.layout import AUTHORED_KEY, get_spending_key
+from parallax_walk.storage.layout import get_spending_key
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.links import MessageFaults
-from parallax_walk.walk.state import decode_walk_state
-from tests.simulator.forked import ForkedSimulation
 from tests.simulator.scripted import RESTORE_METHODS, ScriptedSimulation
 
 LINK_OFFSETS = (1, 2, 5, 9)
 
 
-def get_route(simulation):
-    """Return the holder and the sites that follow it."""
-    holder = simulation.checker.chosen[-1].next_holder.site
-    entry = simulation.hosts[holder].engine.replica.latest.chain.entries[-1]
-    return decode_walk_state(entry.walk_state).route
+def expect_resumption_without_operator(simulation, absent_sites):
+    """`absent_sites` start only if the walk truly needs their weights or their answers."""
+    known_hashes, saved = set(simulation.checker.proposed), simulation.checker.saved
+    if not simulation.loop.run_until(lambda: saved.keys() - known_hashes, 10):
+        assert list(simulation.expect_pause(1).sites) == absent_sites
+        simulation.start_sites(absent_sites)
+    simulation.expect_resumption()
 
 
 def restore_beside_stale_sites(simulation, stale, restored, method, has_power_loss):
@@ -60,23 +60,13 @@ def test_restored_acceptors_in_a_stale_majority_wait_for_the_others(restore_coun
     simulation = create_stale_majority(restore_count, method)
     assert simulation.expect_pause().cause in (PauseCause.NO_EVIDENCE, PauseCause.NEEDS_RECOVERY)
     simulation.start_sites(simulation.sites)
-    chains = [host.engine.replica.committed for host in simulation.hosts.values()]
-    votes = max(chains, key=lambda chain: chain.anchor.slot).certificate.votes
-    # A disk image looks like a power loss, unless a certificate has a vote that it lacks.
-    is_evident = "file" in method or any(simulation.machines[v.site].last_damage for v in votes)
-    saved_count = len(simulation.checker.saved)
-    if is_evident or not simulation.loop.run_until(
-        lambda: len(simulation.checker.saved) > saved_count, 15
-    ):
-        assert not simulation.expect_recovery()
-    else:
-        simulation.expect_resumption()
+    simulation.expect_resumption()
 
 
 @pytest.mark.parametrize(
     ("restore_count", "method"), [*zip((5, 7, 6, 7), RESTORE_METHODS, strict=True)]
 )
-def test_blackout_after_a_save_waits_for_the_receivers_region(restore_count, method):
+def test_blackout_after_a_save_loses_nothing_without_the_receivers_region(restore_count, method):
     simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS, region_count=6)
     backups = simulation.create_backups()
     simulation.wait_for_saves(1)
@@ -86,16 +76,13 @@ def test_blackout_after_a_save_waits_for_the_receivers_region(restore_count, met
     simulation.cut_power(simulation.sites)
     simulation.restore_sites(restored, backups, method)
     simulation.start_sites(simulation.list_others(region))
-    assert set(simulation.expect_pause().sites) <= set(region)
-    simulation.start_sites(region)
-    assert not simulation.expect_recovery()
+    expect_resumption_without_operator(simulation, region)
 
 
-def test_hidden_restores_of_all_acceptors_wait_for_the_receiver_alone():
+def test_hidden_restores_of_all_acceptors_lose_nothing_without_the_receiver():
     simulation = ScriptedSimulation(16)
     backups, saved = simulation.create_backups(), simulation.checker.saved
     while True:
-        # Short steps end before any other site can store the certificate.
         saved_count = len(saved)
         while len(saved) == saved_count:
             simulation.loop.run_for(0.001)
@@ -108,9 +95,7 @@ def test_hidden_restores_of_all_acceptors_wait_for_the_receiver_alone():
     simulation.cut_power(simulation.sites)
     simulation.restore_sites(acceptors, backups, "block_and_reboot")
     simulation.start_sites(simulation.list_others([receiver]))
-    assert simulation.expect_pause().sites == (receiver,)
-    simulation.start_sites([receiver])
-    assert not simulation.expect_recovery()
+    expect_resumption_without_operator(simulation, [receiver])
 
 
 def test_record_without_a_certificate_outlives_the_restore_of_its_voters():
@@ -144,7 +129,8 @@ def test_certificate_exposes_a_hidden_restore_after_a_blackout():
     simulation.cut_power(simulation.sites)
     simulation.restore_sites(restored[:1], backups, "block_and_reboot")
     simulation.start_sites(simulation.sites)
-    assert not simulation.expect_recovery()
+    simulation.expect_resumption()
+    assert simulation.event_counts["restore_detected"], "the restore was not detected"
 
 
 @pytest.mark.parametrize("method", RESTORE_METHODS[:3])
@@ -161,44 +147,18 @@ def test_nearly_all_sites_restored_wait_for_the_three_that_are_off(method):
     assert not simulation.expect_recovery()
 
 
-def test_saves_of_an_island_that_is_then_restored_are_lost_only_by_recover():
+def test_island_with_the_committee_saves_nothing_that_its_restore_could_lose():
     simulation = ScriptedSimulation(24, link_offsets=None)
     backups = simulation.create_backups()
-    island = list({*simulation.list_acceptors()[:4], *get_route(simulation)[:6]})
+    island = list({*simulation.list_acceptors()[:4], *simulation.get_route()[:5]})
     simulation.set_isolated(island, True)
-    simulation.wait_for_saves(4, timeout_s=3)
+    known_hashes, step = set(simulation.checker.proposed), simulation.checker.chosen[-1].step
+    assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].step >= step + 3, 3)
+    assert simulation.checker.saved.keys() <= known_hashes
     simulation.restore_sites(island, backups, "file_copy")
     simulation.set_isolated(island, False)
     simulation.start_sites(island)
-    assert simulation.expect_recovery()
-
-
-def restore_images_beside_the_last_author(detected_count):
-    """Two saves and a blackout, after which only the first author and two others are intact."""
-    simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS)
-    saved, acceptors = simulation.checker.saved, simulation.list_acceptors()
-    while simulation.checker.chosen[-1].next_holder.site in acceptors:
-        simulation.wait_for_saves(1)
-    backups, head = simulation.create_backups(), simulation.checker.chosen[-1]
-    simulation.wait_for_saves(2)
-    simulation.cut_power(simulation.sites)
-    receivers = [record.next_holder.site for record in saved.values() if record.slot > head.slot]
-    author = head.next_holder.site
-    intact = [author, *simulation.list_others([author, *acceptors, *receivers])[:2]]
-    for site in intact:
-        # These lose power before their periodic write of the newest certificate.
-        authored = simulation.machines[site].disk.values[AUTHORED_KEY]
-        disk = simulation.machines[site].disk = backups[site]
-        disk.values = disk.synced_values = disk.values | {AUTHORED_KEY: authored}
-    simulation.restore_sites(simulation.list_others(intact), backups, "block_and_reboot")
-    simulation.restore_sites(acceptors[:detected_count], backups, "file_copy_and_reboot")
-    simulation.start_sites(simulation.sites)
-    return simulation
-
-
-@pytest.mark.parametrize("detected_count", [1, 3])
-def test_rebooted_disks_prove_nothing_beside_a_detected_restore(detected_count):
-    assert restore_images_beside_the_last_author(detected_count).expect_recovery()
+    simulation.expect_resumption()
 
 
 def test_walk_whose_newest_weights_are_gone_says_so_and_recover_admits_the_loss():
@@ -227,14 +187,14 @@ def test_forced_recovery_of_a_healthy_walk_reports_no_loss():
     simulation.wait_for_saves(3)
 
 
-def test_all_acceptors_restored_while_the_others_are_online_need_recover():
+def test_all_acceptors_restored_while_the_others_are_online_need_no_operator():
     simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS)
     backups = simulation.create_backups()
     simulation.wait_for_saves(4)
     acceptors = simulation.list_acceptors()
     simulation.restore_sites(acceptors, backups, "file_copy_and_reboot")
     simulation.start_sites(acceptors)
-    assert not simulation.expect_recovery()
+    simulation.expect_resumption()
 
 
 def test_resumption_before_a_recovery_exempts_no_stale_read():
@@ -260,100 +220,6 @@ def test_blackout_and_rolling_reboots_need_no_operator():
         simulation.start_sites([site])
         simulation.loop.run_for(0.5)
     simulation.expect_resumption()
-
-
-def test_images_of_all_other_sites_wait_for_the_member_that_has_the_saves():
-    simulation = ScriptedSimulation(12)
-    backups = simulation.create_backups()
-    involved = {*simulation.list_acceptors(), *get_route(simulation)[:2]}
-    while (intact := simulation.checker.chosen[-1].next_holder.site) in involved:
-        simulation.wait_for_saves(1)
-    simulation.cut_power(simulation.sites)
-    simulation.restore_sites(simulation.list_others([intact]), backups, "block_and_reboot")
-    simulation.start_sites(simulation.list_others([intact]))
-    assert simulation.expect_pause().sites == (intact,)
-    simulation.start_sites([intact])
-    assert not simulation.expect_recovery()
-
-
-def restore_all_sites(method, holder_method):
-    simulation = ScriptedSimulation(12)
-    while (holder := simulation.checker.chosen[-1].next_holder.site) in simulation.list_acceptors():
-        simulation.wait_for_saves(1)
-    backups = simulation.create_backups()
-    simulation.wait_for_saves(30)
-    published_step = simulation.checker.chosen[-1].published.step
-    simulation.restore_sites(simulation.list_others([holder]), backups, method)
-    simulation.restore_sites([holder], backups, holder_method)
-    simulation.start_sites(simulation.sites)
-    return simulation, published_step
-
-
-@pytest.mark.parametrize("method", ["file_copy_and_reboot", "block_and_reboot"])
-def test_restore_of_all_sites_needs_recover_if_the_last_receiver_shows_it(method):
-    simulation, _ = restore_all_sites(method, "file_copy_and_reboot")
-    assert simulation.expect_recovery()
-
-
-@pytest.mark.xfail(strict=True, reason="images of all disks are the state of an earlier blackout")
-def test_images_of_all_sites_lose_no_saved_update():
-    simulation, _ = restore_all_sites("block_and_reboot", "block_and_reboot")
-    simulation.expect_pause()
-
-
-@pytest.mark.parametrize(
-    "running_count",
-    [
-        pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="no disk has the saves")),
-        5,
-    ],
-)
-def test_images_of_four_of_seven_sites_lose_no_saved_update(running_count):
-    simulation = ScriptedSimulation(7)
-    simulation.stop_sites(simulation.sites)
-    backups = simulation.create_backups()
-    simulation.start_sites(simulation.sites[:running_count])
-    simulation.wait_for_saves(30)
-    simulation.stop_sites(simulation.sites)
-    simulation.restore_sites(simulation.sites[:4], backups, "block_and_reboot")
-    simulation.start_sites(simulation.list_others([4]))
-    assert simulation.expect_pause().sites == (4,)
-    simulation.start_site(4)
-    assert not simulation.expect_recovery()
-
-
-@pytest.mark.xfail(strict=True, reason="no disk has a trace of the steps that were published")
-def test_images_of_all_sites_serve_no_older_step():
-    simulation, published_step = restore_all_sites("block_and_reboot", "block_and_reboot")
-    steps = []
-    simulation.listeners.append(
-        lambda now, site, event, fields: event == "read" and steps.append(fields["step"])
-    )
-    simulation.loop.run_for(10)
-    assert all(step >= published_step for step in steps)
-
-
-@pytest.mark.xfail(strict=True, reason="enrolment images of a majority are a first start")
-def test_enrolment_images_of_a_majority_wait_for_the_member_that_has_the_saves():
-    simulation = ForkedSimulation()
-    simulation.stop_sites([simulation.witness])
-    simulation.restore_others()
-    simulation.expect_pause()
-
-
-def test_second_first_start_stops_all_sites_when_an_intact_one_returns():
-    simulation = ForkedSimulation(24, link_offsets=LINK_OFFSETS)
-    simulation.stop_sites([simulation.witness])
-    simulation.restore_others()
-    assert simulation.loop.run_until(lambda: simulation.checker.is_exempt, 20)
-    simulation.loop.run_for(5)
-    simulation.start_sites(simulation.sites)
-    simulation.loop.run_for(10)
-    pauses = map(simulation.get_pause, simulation.sites)
-    assert all(pause and pause.cause is PauseCause.FORK for pause in pauses), "a site did not stop"
-    read_count = simulation.event_counts["read"]
-    simulation.loop.run_for(5)
-    assert simulation.event_counts["read"] == read_count
 
 
 def test_acceptor_that_reboots_again_and_again_in_a_blackout_counts_as_no_restore():
@@ -385,7 +251,7 @@ def test_acceptor_killed_before_a_slow_disk_stored_its_voter_id_counts_as_no_res
 def test_loss_of_the_weights_of_several_uncommitted_records_is_reported_soon(is_file_listed):
     simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS)
     acceptors = simulation.list_acceptors()
-    while set(get_route(simulation)[:5]) & set(acceptors):
+    while set(simulation.get_route()[:5]) & set(acceptors):
         simulation.wait_for_saves(1)
     # The acceptors miss proposals from different slots on, so that they have four tails.
     for sites in (acceptors[:4], acceptors[4:5], acceptors[5:6]):
@@ -403,29 +269,10 @@ def test_loss_of_the_weights_of_several_uncommitted_records_is_reported_soon(is_
     assert all(pause and pause.cause is PauseCause.NO_WEIGHTS for pause in pauses)
 
 
-def test_forgotten_vote_in_a_resumption_exposes_images_from_the_pause_before_it():
-    simulation = ScriptedSimulation(7)
-    *restored, intact = simulation.sites
-    simulation.cut_power(simulation.sites)
-    simulation.start_sites(restored)
-    simulation.loop.run_for(5)
-    backups, epoch = simulation.create_backups(), simulation.checker.chosen[-1].epoch
-    simulation.start_site(intact)
-    replica = simulation.hosts[intact].engine.replica
-    assert simulation.loop.run_until(lambda: replica.anchor.epoch > epoch, 30)
-    simulation.set_isolated([intact], True)
-    simulation.wait_for_saves(6)
-    simulation.cut_power(simulation.sites)
-    simulation.set_isolated([intact], False)
-    simulation.restore_sites(restored, backups, "block_and_reboot")
-    simulation.start_sites(simulation.sites)
-    assert simulation.expect_recovery()
-
-
 def test_blackout_before_the_first_write_of_a_site_that_has_not_rejoined_is_no_restore():
     simulation = ScriptedSimulation(16)
     site = next(
-        item for item in get_route(simulation)[3:] if item not in simulation.list_acceptors()
+        item for item in simulation.get_route()[3:] if item not in simulation.list_acceptors()
     )
     machine = simulation.machines[site]
     simulation.stop_sites([site])
@@ -453,7 +300,7 @@ def test_blackout_before_the_first_write_of_a_site_that_has_not_rejoined_is_no_r
 def test_cost_of_a_saved_update_is_on_the_disks_of_its_receiver_and_voters(seed):
     simulation = ScriptedSimulation(16, seed, link_offsets=(1, 2))
     spending = Spending(1, {(1, Account(4, "training")): 0.5})
-    saved, author = simulation.checker.saved, get_route(simulation)[2]
+    saved, author = simulation.checker.saved, simulation.get_route()[2]
 
     def announce_cost(now, site, event, fields):
         if (site, event) == (author, "visit_started"):

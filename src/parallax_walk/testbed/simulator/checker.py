@@ -319,8 +319,8 @@ class Checker:
     def _require_exemption(self, error: ViolationError) -> None:
         if not self.witnesses.is_conflict_exempt(error.conflicting_records):
             raise error
+        self.exemption_count += not self.is_exempt
         self.is_exempt = True
-        self.exemption_count += 1
 
     def _note_records(self, host: SimulatedHost) -> None:
         for record_hash, entry in host.engine.replica.state.uncommitted.items():

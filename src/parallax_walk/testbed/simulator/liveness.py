@@ -14,6 +14,7 @@ from parallax_walk.testbed.simulator.stalls import (
     find_largest_component,
     list_stale_sites,
 )
+from parallax_walk.testbed.simulator.thresholds import list_members, list_memberships
 from parallax_walk.walk.bounds import get_max_gap_updates
 
 # Simulated seconds without a new update, after which a true pause is accepted, and then required.
@@ -129,6 +130,11 @@ def _find_recovery_problem(simulation: Simulation, healthy: list[int], slot: int
 def _find_ledger_problem(simulation: Simulation, healthy: list[int], slot: int) -> str | None:
     """Every site must hold only chosen rows, and each provable row up to `slot` that any holds."""
     lineage, disks = simulation.checker.history.newest, simulation.machines
+    members = list_members(simulation.manifest)
+    if members == set(healthy) and list_memberships(lineage.records[-1], simulation.manifest) != [
+        members
+    ]:
+        return "the change of membership is not finished"
     held_slots: set[int] = set()
     for site in healthy:
         for row in disks[site].disk.rows.values():

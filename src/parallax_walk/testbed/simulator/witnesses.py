@@ -44,10 +44,8 @@ class WitnessChecker:
             )
 
     def check_memberships(self, record: Record) -> None:
-        """The members of its manifest must count, and an old list must last until that is final."""
+        """An old list of members must last until a record with the new one is witnessed."""
         parent = self._history.proposed[record.parent_hash]
-        if self._list_memberships(record)[-1] != thresholds.list_members(self.get_manifest(record)):
-            raise ViolationError(f"P2: slot {record.slot} does not list its manifest's members")
         if set(parent.memberships) <= set(record.memberships):
             return
         heads = self._history.witnessed_heads[record.generation]
