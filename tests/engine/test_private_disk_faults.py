@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.engine import timeouts
-from parallax_walk.protocol.spending import Account, Spending
+from parallax_walk.engine.reservations.messages import BatchProposal
+from parallax_walk.protocol.reservation_table import Batch
 from tests.engine.test_disk_faults import count_events, delay_writes
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -37,16 +38,17 @@ def test_private_walk_advances_if_every_disk_is_slow():
     simulation.wait_for_saves(8, timeout_s=110)
 
 
-def test_costs_share_one_callback_while_the_disk_has_failed():
+def test_batches_add_no_callback_while_the_disk_has_failed():
     simulation = ScriptedSimulation(5)
     engine = simulation.hosts[1].engine
     simulation.machines[1].disk.is_full = True
     writer = engine.replica.writer
     assert simulation.loop.run_until(lambda: writer.storage_error, 10)
     callback_count = len(writer._callbacks)
-    for cost in range(1, 50):
-        engine.spendings.announce_spending(Spending(1, {(1, Account(4, "training")): float(cost)}))
-    assert len(writer._callbacks) == callback_count + 1
+    for batch_id in range(1, 50):
+        engine.context.network.send(1, BatchProposal(Batch(batch_id, 0, 0, {})))
+    simulation.loop.run_for(1e-6)
+    assert len(writer._callbacks) == callback_count
 
 
 def test_hung_disk_ends_a_visit_that_waits_for_its_charge():

@@ -2,14 +2,16 @@
 
 import shutil
 from contextlib import suppress
+from functools import partial
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.errors import ParallaxError, PrivacyBudgetError, StorageError
 from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.notes.corpus import SPLITS
-from parallax_walk.storage.layout import get_spending_key
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from tests.simulator.scripted import ScriptedSimulation
@@ -20,7 +22,6 @@ STEP, REPORT = Mechanism("training", 2.0, 0.25), Mechanism("held_out", 5.0, 1.0)
 
 class BudgetConsortium(ScriptedSimulation):
     def __init__(self, directory, monkeypatch, has_share=False):
-        super().__init__(SITE_COUNT)
         self.directory, self.backup_count, self.hung_jobs = directory, 0, None
         # Every release that left site 0, which is the true spending.
         self.releases = []
@@ -30,18 +31,32 @@ class BudgetConsortium(ScriptedSimulation):
         for name in names:
             (directory / name).mkdir()
         monkeypatch.setenv("RUNTIME_DIRECTORY", str(directory / "runtime"))
+        clock = Mock(time=lambda: self.hosts[0].get_unix_time())
+        monkeypatch.setattr("parallax_walk.training.privacy.budget.time", clock)
         copy_paths = [directory / name / "copy" for name in (*names[1:], "site")]
         self.budget = PrivacyBudget(directory / "site" / "budget", copy_paths)
-        self.set_privacy(enabled=True)
-        self.start_node()
+        super().__init__(SITE_COUNT, walk=WalkSettings())
+
+    def start(self):
+        self.budgets.open_budget = partial(self.open_budget, self.budgets.open_budget)
+        super().start()
 
     @property
     def settings(self):
         return self.manifest.training.privacy
 
+    def open_budget(self, open_simulated_budget, host):
+        """Site 0 releases only what a test tells it to."""
+        if host.site:
+            return open_simulated_budget(host)
+        host.trainer.is_ready = lambda: False
+        host.evaluator.start_evaluation = lambda *_: None
+        self.host = host
+        self.backup = BudgetBackup(self.budget, host.engine, self.run_job)
+        return self.budget, self.backup
+
     def start_node(self, duration_s=4):
         self.start_site(0)
-        self.backup = BudgetBackup(self.budget, self.hosts[0].engine, self.run_job)
         self.loop.run_for(duration_s)
 
     def run_job(self, function, callback):
@@ -52,7 +67,7 @@ class BudgetConsortium(ScriptedSimulation):
             result = function()
         except ParallaxError as error:
             result = error
-        self.hosts[0].clock.call_later(0.001, lambda: callback(result))
+        self.host.call_later(0.001, lambda: callback(result))
 
     def release_result(self, mechanism, end_position=None):
         """Return whether the site released it, as the trainer and the evaluator decide."""
@@ -66,7 +81,7 @@ class BudgetConsortium(ScriptedSimulation):
         self.backup.announce_spending(restore_count, errors.append)
         self.loop.run_for(0.2)
         self.loop.run_until(lambda: errors, 10)
-        assert errors == [None]
+        assert errors == [None], errors
         self.releases.append(mechanism)
         return True
 
@@ -118,16 +133,9 @@ class BudgetConsortium(ScriptedSimulation):
         self.hung_jobs = None
         self.set_share_mounted(True)
 
-    def forget_releases(self, sites, backup):
-        """Restart each of `sites` as if no release since `backup` had reached it."""
-        key = get_spending_key(0)
-        self.stop_sites(sites)
-        for site in sites:
-            values = self.machines[site].disk.values
-            del values[key]
-            if value := backup[1][site].values.get(key):
-                values[key] = value
-        self.start_sites(sites)
+    def get_reservation(self, site=1):
+        """Return the reservation that `site` stores for site 0."""
+        return self.hosts[site].engine.reservations.stored.table.entries["s000"].reservation
 
     def set_share_mounted(self, is_mounted):
         names = ("unmounted", "share") if is_mounted else ("share", "unmounted")

@@ -1,26 +1,28 @@
 """After an upgrade from a release before 0.5.0, every private site declares its spending once."""
 
+import time
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.config.recovery_histories import get_legacy_generation
 from parallax_walk.engine.consensus.recovery import _create_choices
-from parallax_walk.errors import PrivacyBudgetError
-from parallax_walk.node.budget_backup import BudgetBackup
+from parallax_walk.engine.reservations.client import Reservations
+from parallax_walk.migrations.spending import Spending, decode_spending, may_have_unrecorded_period
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
 from parallax_walk.protocol.rejoin import Continuity
-from parallax_walk.protocol.spending import Account, Spending
-from parallax_walk.storage.layout import UPGRADE_REMOVED_COUNT_KEY, RestoreEvidence
+from parallax_walk.protocol.reservation_table import SiteEntry
+from parallax_walk.protocol.reservations import Reading
+from parallax_walk.storage.layout import WITNESS_KEY, RestoreEvidence
 from parallax_walk.training.privacy.budget import PrivacyBudget
 from tests.node.budget_consortium import REPORT, STEP, BudgetConsortium
 from tests.simulator.scripted import ScriptedSimulation
 
 SETTINGS = PrivacySettings()
-REQUEST = ExchangeRequest(Spending(), SETTINGS, b"a", 1, *[True] * 4, legacy_generation=1)
-NO_RECOVERY = {"generation": 0, "legacy_generation": 0}
+REQUEST = ExchangeRequest(Reading(None), SETTINGS, b"a")
 ZERO_SHARES = {"training": 0.0, "held_out": 0.0}
 LEGACY_CAUSE = "a release before 0.5.0 did not record"
 
@@ -36,18 +38,8 @@ def budget(tmp_path):
 
 def run_exchange(budget, evidence=None, **fields):
     """Return the first result of a new process."""
-    exchange = BudgetExchange(budget, Continuity.CONTINUOUS, evidence)
+    exchange = BudgetExchange(budget, Continuity.CONTINUOUS, evidence, time.time())
     return exchange.exchange_spending(REQUEST._replace(**fields), False)
-
-
-@pytest.mark.parametrize("generation", [1, 2, 2**60], ids=["upgraded", "moved", "recovered_again"])
-def test_site_that_was_restored_and_recovered_under_0_4_0_needs_a_declaration(budget, generation):
-    backup = budget.path.read_bytes()
-    budget.charge_release(STEP, SETTINGS)
-    budget.path.write_bytes(backup)
-    # The node rejoined under release 0.4.0, so its state directory shows no restore.
-    for _ in range(2):
-        assert run_exchange(budget, generation=generation).needs_declaration
 
 
 @pytest.mark.parametrize("is_declared_before_start", [False, True])
@@ -59,63 +51,58 @@ def test_declaration_of_zero_keeps_the_spending_and_is_needed_once(
         assert run_exchange(budget).needs_declaration
     budget.declare_spending(ZERO_SHARES, SETTINGS)
     for _ in range(3):
-        result = run_exchange(budget, has_all_replies=False)
+        result = run_exchange(budget)
         assert result.status == expected and not result.needs_declaration
     budget.path.write_bytes(backup)
-    assert run_exchange(budget, RestoreEvidence.LOST_STATE, known=result.changes).status == expected
+    assert (
+        run_exchange(
+            budget, RestoreEvidence.LOST_STATE, reading=Reading(result.forecast.spent)
+        ).status
+        == expected
+    )
 
 
-@pytest.mark.parametrize("generation", [0, 2**60])
-def test_upgraded_site_declares_once_without_a_legacy_recovery(budget, generation):
-    expected, fields = budget.read_status(SETTINGS), NO_RECOVERY | {"generation": generation}
-    for is_caught_up in (False, True, True):
-        assert run_exchange(budget, is_caught_up=is_caught_up, **fields).needs_declaration
-        with pytest.raises(PrivacyBudgetError, match=LEGACY_CAUSE):
-            budget.charge_release(STEP, SETTINGS)
+@pytest.mark.parametrize("step_offset", [0, 2**60])
+def test_upgraded_site_declares_once_without_a_legacy_recovery(budget, step_offset):
+    expected, reading = budget.read_status(SETTINGS), Reading(None, step_offset)
+    for item in (None, reading, reading):
+        result = run_exchange(budget, reading=item)
+        assert result.needs_declaration and result.forecast is None
+        assert LEGACY_CAUSE in result.status.error == budget.read_status(SETTINGS).error
     budget.declare_spending(ZERO_SHARES, SETTINGS)
     for _ in range(3):
-        result = run_exchange(budget, has_all_replies=False, has_legacy_state=True, **fields)
+        result = run_exchange(budget, reading=reading, has_legacy_state=True)
         assert result.status == expected and not result.needs_declaration
 
 
 def test_site_whose_legacy_spending_only_the_members_know_needs_a_declaration(tmp_path):
-    known = Spending(costs={(1, Account(4, "training")): 0.1})
-    result = run_exchange(PrivacyBudget(tmp_path / "new"), known=known, **NO_RECOVERY)
-    assert result.needs_declaration and not result.is_restore_assumed
+    known = decode_spending(msgspec.msgpack.encode(Spending(costs={(1, (4, "training")): 0.1})))
+    result = run_exchange(PrivacyBudget(tmp_path / "new"), reading=Reading(known.reservation))
+    assert result.needs_declaration and result.status.spent_share > 0
 
 
 def test_backup_from_before_the_upgrade_needs_no_second_declaration_after_a_release(budget):
     backup = budget.path.read_bytes()
     budget.declare_spending(ZERO_SHARES, SETTINGS)
-    run_exchange(budget, **NO_RECOVERY)
+    run_exchange(budget)
     budget.charge_release(STEP, SETTINGS)
-    expected = run_exchange(budget, **NO_RECOVERY)
+    expected = run_exchange(budget)
     budget.path.write_bytes(backup)
-    result = run_exchange(budget, RestoreEvidence.LOST_STATE, is_caught_up=False, **NO_RECOVERY)
-    assert result.needs_all_replies and not result.needs_declaration
-    assert run_exchange(budget, known=expected.changes, **NO_RECOVERY).status == expected.status
+    result = run_exchange(budget, RestoreEvidence.LOST_STATE, reading=None)
+    assert result.status.error and not result.needs_declaration
+    assert run_exchange(budget, reading=Reading(expected.forecast.spent)).status == expected.status
 
 
-def test_announced_legacy_charges_replace_no_declaration(budget):
-    known = run_exchange(budget, generation=2**60, legacy_generation=0).changes
-    assert known.runs
-    assert run_exchange(
-        budget, known=known, generation=2**60, legacy_generation=0
-    ).needs_declaration
-
-
-def test_declaration_of_intact_files_waives_no_missing_steps(budget):
-    budget.declare_spending(ZERO_SHARES, SETTINGS)
-    run_exchange(budget, **NO_RECOVERY)
-    with pytest.raises(PrivacyBudgetError, match="lack 3 of"):
-        budget.verify_history(3)
-
-
-def test_missing_steps_are_named_instead_of_the_advice_to_declare_zero(budget):
-    with pytest.raises(PrivacyBudgetError):
-        budget.verify_history(3)
-    error = run_exchange(budget).status.error
-    assert "lack 3 of" in error and "with 0" not in error
+@pytest.mark.parametrize("is_declared_before_start", [False, True])
+def test_declaration_of_intact_files_waives_no_missing_steps(budget, is_declared_before_start):
+    for is_declared in (is_declared_before_start, True):
+        if is_declared:
+            budget.declare_spending(ZERO_SHARES, SETTINGS)
+        result = run_exchange(budget, token_position=3)
+        assert result.needs_declaration and result.forecast is None
+        assert "committed steps" in result.status.error and "with 0" not in result.status.error
+    budget.declare_spending({"training": 0.2}, SETTINGS)
+    assert run_exchange(budget, token_position=3).forecast
 
 
 @pytest.mark.parametrize("is_first_start_interrupted", [False, True])
@@ -126,7 +113,9 @@ def test_upgraded_site_without_charges_needs_a_declaration(
     consortium.stop_sites([0])
     for path in (consortium.budget.path, *consortium.budget.copy_paths):
         path.unlink()
-    del consortium.machines[0].disk.values[UPGRADE_REMOVED_COUNT_KEY]
+    del consortium.machines[0].disk.values[WITNESS_KEY]
+    # The members know nothing of the site either.
+    monkeypatch.setattr(Reservations, "own_entry", SiteEntry())
     if is_first_start_interrupted:
         consortium.run_node_without_budget_files("hung")
     consortium.start_node()
@@ -143,36 +132,7 @@ def test_site_that_0_4_0_resumed_from_an_enrolment_backup_needs_a_declaration(bu
         path.unlink()
     restored = PrivacyBudget(budget.path)
     restored.charge_release(STEP, SETTINGS)
-    assert run_exchange(restored, generation=0, legacy_generation=0).needs_declaration
-
-
-def test_legacy_recovery_that_a_verified_run_learns_of_needs_a_declaration(budget):
-    exchange = BudgetExchange(budget, Continuity.CONTINUOUS, None)
-    exchange.exchange_spending(REQUEST._replace(generation=0, legacy_generation=0), False)
-    assert exchange.exchange_spending(REQUEST, False).needs_declaration
-
-
-def test_detected_restore_is_named_instead_of_the_legacy_recovery(budget):
-    result = run_exchange(budget, RestoreEvidence.LOST_STATE)
-    assert result.needs_declaration and "after a restore" in result.status.error
-
-
-@pytest.mark.parametrize("has_legacy_charges", [False, True])
-def test_node_and_budget_file_name_the_legacy_recovery(tmp_path, monkeypatch, has_legacy_charges):
-    consortium = BudgetConsortium(tmp_path, monkeypatch)
-    engine = consortium.hosts[0].engine
-    # Release 0.4.0 stored no details, no `lossy_generation` and no step offset.
-    entry = Mock(record=Mock(generation=1, lossy_generation=0, recovery=None))
-    site = Mock(replica=engine.replica, spendings=Mock(get_own_spending=Spending))
-    site.context = Mock(site=0, manifest=replace(consortium.manifest, recovery=entry))
-    site.context.host.disk = engine.context.host.disk
-    site.spending_quorum = Mock(is_confirmed=True, list_unanswered=list)
-    budget = PrivacyBudget(tmp_path / "upgraded")
-    if has_legacy_charges:
-        budget.charge_release(STEP, consortium.settings)
-    backup = BudgetBackup(budget, site, lambda function, callback: callback(function()))
-    assert LEGACY_CAUSE in backup.get_refusal() and not backup.is_awaiting_replies
-    assert budget.read_status(consortium.settings).error == backup.get_status().error
+    assert run_exchange(restored).needs_declaration
 
 
 @pytest.mark.parametrize("legacy_generation", [0, 1, 2])
@@ -183,3 +143,4 @@ def test_later_recoveries_record_the_legacy_generation(legacy_generation):
         record = manifest.genesis.replace_fields(generation=generation, recovery=details)
         manifest = replace(manifest, recovery=Mock(record=record))
         assert get_legacy_generation(manifest) == min(generation, legacy_generation)
+        assert may_have_unrecorded_period(manifest, "s000", False) == bool(legacy_generation)

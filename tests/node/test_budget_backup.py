@@ -4,13 +4,13 @@ from contextlib import closing
 from os import major, minor
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin import changes
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.engine.messages import Spendings, encode_message
-from parallax_walk.errors import PrivacyBudgetError, StorageError, WorkerError
+from parallax_walk.errors import StorageError, WorkerError
 from parallax_walk.node import asyncio_host
 from parallax_walk.node.budget_backup import (
     CONFIRMATION_TIMEOUT_S,
@@ -19,16 +19,15 @@ from parallax_walk.node.budget_backup import (
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
 from parallax_walk.node.evaluator import REPLY_TIMEOUT_S
 from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
-from parallax_walk.overlay.framing import MAX_FRAME_SIZE
 from parallax_walk.protocol.rejoin import Continuity
-from parallax_walk.protocol.spending import Account, Guarantee, Spending
-from parallax_walk.storage.layout import PENDING_RESTORE_KEY, RestoreEvidence, get_spending_key
+from parallax_walk.protocol.reservations import Guarantee, Reading
+from parallax_walk.storage.layout import PENDING_RESTORE_KEY, RestoreEvidence
 from parallax_walk.storage.state_directory import ensure_store_id
-from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from tests.node.budget_consortium import REPORT, SITE_COUNT, STEP, BudgetConsortium
 
 LAST_SITE = SITE_COUNT - 1
+RECOVERED = Reading(None, step_offset=2**60)
 LARGE_STEP = Mechanism("training", 1.5, 1.0)
 
 
@@ -48,16 +47,6 @@ def create_trainer(consortium):
     ), client
 
 
-def lose_release(consortium, mechanism, method):
-    """Restore site 0 to before a release that only the last site, which is stopped, knows of."""
-    backup = consortium.back_up_machine()
-    assert consortium.release_result(mechanism)
-    consortium.stop_sites([LAST_SITE])
-    consortium.restore_machine(backup, method)
-    consortium.forget_releases(range(1, LAST_SITE), backup)
-    consortium.start_node()
-
-
 @pytest.mark.parametrize("method", ["file_copy_and_reboot", "block_and_reboot"])
 def test_each_restore_is_charged_its_reports_and_uncommitted_steps(consortium, method):
     backup = consortium.back_up_machine()
@@ -67,55 +56,6 @@ def test_each_restore_is_charged_its_reports_and_uncommitted_steps(consortium, m
         consortium.start_node()
         consortium.check_recorded_spending()
         consortium.budget.verify_history(2)
-    with pytest.raises(PrivacyBudgetError, match="lack 1 of"):
-        consortium.budget.verify_history(3)
-
-
-def test_table_of_sites_with_500_reboots_each_fits_in_frames(consortium):
-    engine, messages = consortium.hosts[0].engine, []
-    [run] = engine.spendings.get_own_spending().runs.values()
-    runs = {(2**52 + i, split): run for i in range(500) for split in ("training", "held_out")}
-    expected = dict.fromkeys(range(1, 600), Spending(1, runs=runs))
-    assert len(encode_message(Spendings(expected))) > MAX_FRAME_SIZE
-    engine.spendings._spendings = expected
-    engine.context.network.send_lossless_message = lambda _, message: messages.append(message)
-    engine.spendings.send_table(1)
-    assert max(len(encode_message(message)) for message in messages) < MAX_FRAME_SIZE / 10
-    assert dict(item for message in messages for item in message.spendings.items()) == expected
-
-
-def test_number_of_stored_runs_does_not_grow_with_each_reboot(consortium):
-    reboot_count = 3
-    for _ in range(reboot_count):
-        consortium.reboot_machine()
-        consortium.start_node()
-        assert consortium.release_result(STEP)
-    assert len(consortium.hosts[1].engine.spendings.get_spending(0).runs) <= reboot_count
-
-
-def test_one_intact_disk_keeps_the_spending(consortium):
-    backup = consortium.back_up_machine()
-    assert consortium.release_result(REPORT)
-    consortium.stop_sites(consortium.sites)
-    consortium.restore_machine(backup, "block_and_reboot")
-    consortium.forget_releases(range(1, LAST_SITE), backup)
-    consortium.start_site(LAST_SITE)
-    consortium.start_node(8)
-    consortium.check_recorded_spending()
-
-
-def test_restored_site_waits_for_the_member_that_alone_knows_of_a_release(consortium):
-    lose_release(consortium, REPORT, "file_copy_and_reboot")
-    for _ in range(2):
-        assert not consortium.release_result(STEP)
-        assert f"waits for s00{LAST_SITE};" in consortium.backup.get_status().error
-        assert not create_trainer(consortium)[0].is_ready()
-        consortium.stop_sites([0])
-        consortium.start_node()
-    consortium.start_site(LAST_SITE)
-    consortium.loop.run_for(8)
-    assert consortium.release_result(REPORT)
-    consortium.check_recorded_spending()
 
 
 def spend_budget(consortium):
@@ -139,7 +79,7 @@ def test_result_without_a_quorum_is_dropped_after_the_timeout(consortium):
     consortium.budget.charge_release(STEP, consortium.settings)
     consortium.backup.announce_spending(consortium.backup.restore_count, errors.append)
     consortium.loop.run_for(CONFIRMATION_TIMEOUT_S + 2)
-    assert ["no quorum" in str(error) for error in errors] == [True]
+    assert ["no majority" in str(error) for error in errors] == [True]
 
 
 def test_disk_image_with_those_of_a_minority_hides_no_release(consortium):
@@ -168,16 +108,19 @@ def test_disk_images_that_hide_a_large_cost_from_every_present_member(consortium
         consortium.wait_for_saves(3)
         consortium.stop_sites([0])
         consortium.start_node()
-        assert f"waits for s00{LAST_SITE};" in consortium.backup.get_status().error
-        assert "a reboot and a recovery" in consortium.budget.read_status(consortium.settings).error
+        assert "too few members" in consortium.backup.get_status().error
+        assert "after a reboot" in consortium.budget.read_status(consortium.settings).error
     errors = []
     consortium.backup.announce_spending(consortium.backup.restore_count, errors.append)
     consortium.loop.run_for(5)
     assert None not in errors
     consortium.start_site(LAST_SITE)
     consortium.loop.run_for(15)
-    if is_recovered:
-        assert "was recovered" in consortium.backup.get_refusal()
+    if not is_recovered:
+        assert consortium.run_recover().may_have_lost_saved_updates
+        consortium.wait_for_saves(3)
+    if refusal := consortium.backup.get_refusal():
+        assert "declare-budget" in refusal
         consortium.budget.declare_spending({"training": 0.0}, consortium.settings)
         consortium.loop.run_for(2)
     spend_budget(consortium)
@@ -196,16 +139,6 @@ def test_removal_of_the_absent_member_ends_the_wait_after_a_blackout_and_recover
     consortium.install_newest_manifest(0)
     consortium.loop.run_for(4)
     spend_budget(consortium)
-
-
-def test_declaration_ends_the_wait_and_covers_the_release_that_arrives_later(consortium):
-    lose_release(consortium, STEP, "file_copy_and_reboot")
-    consortium.budget.declare_spending({"training": 0.3}, consortium.settings)
-    consortium.loop.run_for(2)
-    assert consortium.release_result(REPORT)
-    consortium.start_site(LAST_SITE)
-    consortium.loop.run_for(8)
-    assert consortium.backup.get_status().spent_share == pytest.approx(0.3)
 
 
 @pytest.mark.parametrize("is_declared_before_start", [False, True])
@@ -232,6 +165,12 @@ def test_restored_site_needs_a_declaration_after_a_recovery(consortium, is_decla
 def restore_all_sites(consortium, backup):
     consortium.restore_sites(consortium.sites, backup[1], "file_copy_and_reboot")
     consortium.restore_machine(backup)
+
+
+def recover_without_site(consortium):
+    consortium.expect_pause()
+    assert consortium.run_recover().may_have_lost_saved_updates
+    consortium.wait_for_saves(3)
 
 
 def start_and_recover(consortium):
@@ -272,7 +211,7 @@ def repeat_declaration(consortium):
     consortium.loop.run_for(2)
     assert consortium.backup.get_status().spent_share == pytest.approx(0.5)
     assert consortium.release_result(STEP)
-    assert consortium.hosts[1].engine.spendings.get_spending(0).declarations
+    assert consortium.get_reservation().run_id == consortium.budget.files.read_history().run_id
 
 
 @pytest.mark.parametrize("epsilon", [6.0, 12.0])
@@ -308,9 +247,9 @@ def test_declaration_that_a_node_saw_before_a_restore_is_rejected(consortium):
 
 
 def test_recovery_of_an_earlier_consortium_exempts_no_later_one(consortium):
-    exchange = BudgetExchange(consortium.budget, Continuity.CONTINUOUS, None)
-    request = ExchangeRequest(Spending(), consortium.settings, b"earlier", 2**60, *[True] * 4)
-    assert exchange.exchange_spending(request, False).changes.generation == request.generation
+    exchange = BudgetExchange(consortium.budget, Continuity.CONTINUOUS, None, 1.0)
+    request = ExchangeRequest(RECOVERED, consortium.settings, b"earlier")
+    assert exchange.exchange_spending(request, False).forecast
     consortium.loop.run_for(8)
     restore_all_sites(consortium, consortium.back_up_machine())
     start_and_recover(consortium)
@@ -363,13 +302,13 @@ def test_missing_database_is_recorded_as_a_restore(tmp_path, monkeypatch, is_enr
     monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "runtime"))
     monkeypatch.setattr(asyncio_host, "verify_manifest", lambda *_: Mock(genesis=Mock(hash=b"a")))
     config = Mock(site_id="a", ca_file=__file__, state_directory=tmp_path / "state")
-    config.notes.privacy_budget_file = tmp_path / "budget"
+    config.notes = Mock(privacy_budget_file=tmp_path / "budget", privacy_budget_copies=())
     if is_enrolment_state_kept:
         ensure_store_id(config.state_directory)
     for _ in range(2):
         with closing(asyncio_host.open_store(config, b"")) as store:
             assert bool(store.read_value(PENDING_RESTORE_KEY)) != is_enrolment_state_kept
-            assert store.continuity is Continuity.REBOOTED
+            assert store.continuity is not Continuity.RESTORED
 
 
 @pytest.mark.parametrize("is_started_late", [False, True])
@@ -386,8 +325,9 @@ def test_site_that_is_initialized_again_after_every_member_lost_all_its_releases
     consortium.start_sites(consortium.sites[1:])
     if not is_started_late:
         consortium.start_node()
-    consortium.expect_recovery()
-    if is_started_late:
+        consortium.expect_recovery()
+    else:
+        recover_without_site(consortium)
         consortium.start_node(12)
     consortium.loop.run_for(3)
     assert not consortium.release_result(STEP)
@@ -395,16 +335,6 @@ def test_site_that_is_initialized_again_after_every_member_lost_all_its_releases
     consortium.budget.declare_spending({"training": 0.1}, consortium.settings)
     consortium.loop.run_for(2)
     assert consortium.release_result(STEP)
-
-
-def test_refusal_between_catching_up_and_the_last_reply_counts_as_a_wait(consortium):
-    consortium.restore_machine(consortium.back_up_machine())
-    consortium.start_node(0)
-    backup = consortium.backup
-    assert consortium.loop.run_until(lambda: backup.is_caught_up, 10)
-    assert backup.get_refusal() and backup.is_awaiting_replies
-    assert consortium.loop.run_until(lambda: not backup.is_awaiting_replies, REPLY_TIMEOUT_S)
-    assert backup.get_refusal() is None
 
 
 def add_site_again(consortium):
@@ -425,7 +355,7 @@ def test_site_that_was_added_after_a_recovery_trains_after_declaring_zero(tmp_pa
     for path in (tmp_path / "site").iterdir():
         path.unlink()
     consortium.start_sites(consortium.sites[1:])
-    consortium.expect_recovery()
+    recover_without_site(consortium)
     add_site_again(consortium)
     assert not consortium.release_result(STEP)
     assert "with 0 if it has never trained" in consortium.backup.get_status().error
@@ -434,19 +364,12 @@ def test_site_that_was_added_after_a_recovery_trains_after_declaring_zero(tmp_pa
     assert consortium.release_result(STEP)
 
 
-def test_new_site_with_outdated_neighbors_needs_a_declaration(tmp_path):
-    exchange = BudgetExchange(PrivacyBudget(tmp_path / "budget"), Continuity.REBOOTED, None)
-    request = ExchangeRequest(Spending(), PrivacySettings(), b"a", 0, True, *[False] * 3)
-    assert not exchange.exchange_spending(request, False).needs_declaration
-    assert exchange.exchange_spending(request._replace(generation=2**60), False).needs_declaration
-
-
 @pytest.mark.parametrize("evidence", [RestoreEvidence.LOST_STATE, RestoreEvidence.UNUSED_STATE])
 def test_former_member_without_budget_files_needs_a_declaration(tmp_path, evidence):
-    request = ExchangeRequest(Spending(), PrivacySettings(), b"a", 2**60, *[True] * 5)
+    request = ExchangeRequest(RECOVERED, PrivacySettings(), b"a", has_lost_state=True)
     for process_evidence in (evidence, None):
         budget = PrivacyBudget(tmp_path / "budget")
-        exchange = BudgetExchange(budget, Continuity.REBOOTED, process_evidence)
+        exchange = BudgetExchange(budget, Continuity.REBOOTED, process_evidence, 1.0)
         assert exchange.exchange_spending(request, False).needs_declaration
     budget.declare_spending({"training": 0.0}, request.settings)
     assert exchange.exchange_spending(request, False).status.error is None
@@ -458,7 +381,7 @@ def test_restored_site_that_is_added_again_after_a_recovery_needs_a_declaration(
     consortium.restore_sites(consortium.sites, backup[1], "file_copy_and_reboot")
     consortium.restore_machine(backup, "empty_state")
     consortium.start_sites(consortium.sites[1:])
-    consortium.expect_recovery()
+    recover_without_site(consortium)
     add_site_again(consortium)
     assert not consortium.release_result(STEP)
     assert "was recovered" in consortium.backup.get_status().error
@@ -470,7 +393,7 @@ def test_recovery_while_privacy_is_off_needs_a_declaration_after_any_enrolment(
 ):
     consortium = BudgetConsortium(tmp_path, monkeypatch)
     guarantee = Guarantee(is_enrolment_private, 8.0, 1e-7)
-    consortium.hosts[0].engine.spendings.announce_spending(Spending(guarantee=guarantee))
+    consortium.hosts[0].engine.reservations.announce_guarantee(guarantee)
     consortium.set_privacy(enabled=False)
     restore_all_sites(consortium, consortium.back_up_machine())
     start_and_recover(consortium)
@@ -483,18 +406,18 @@ def test_recovery_while_privacy_is_off_needs_a_declaration_after_any_enrolment(
 
 def test_site_that_is_added_while_privacy_is_off_needs_a_declaration_once_it_is_on(tmp_path):
     budget = PrivacyBudget(tmp_path / "budget")
-    exchange = BudgetExchange(budget, Continuity.REBOOTED, RestoreEvidence.UNUSED_STATE)
-    request = ExchangeRequest(Spending(), PrivacySettings(enabled=False), b"a", 2**60, *[True] * 4)
-    assert not exchange.exchange_spending(request, False).changes.generation
+    exchange = BudgetExchange(budget, Continuity.REBOOTED, RestoreEvidence.UNUSED_STATE, 1.0)
+    request = ExchangeRequest(RECOVERED, PrivacySettings(enabled=False), b"a")
+    assert not exchange.exchange_spending(request, False).forecast
     result = exchange.exchange_spending(request._replace(settings=PrivacySettings()), False)
-    assert result.needs_declaration and "new state directory" in result.status.error
+    assert result.needs_declaration and "is new or restored" in result.status.error
 
 
 def test_charge_before_the_first_exchange_after_catching_up_replaces_no_declaration(tmp_path):
     budget = PrivacyBudget(tmp_path / "budget")
-    exchange = BudgetExchange(budget, Continuity.REBOOTED, RestoreEvidence.UNUSED_STATE)
-    request = ExchangeRequest(Spending(), PrivacySettings(), b"a", 2**60, *[True] * 4)
-    assert not exchange.exchange_spending(request._replace(is_caught_up=False), False).status.error
+    exchange = BudgetExchange(budget, Continuity.REBOOTED, RestoreEvidence.UNUSED_STATE, 1.0)
+    request = ExchangeRequest(RECOVERED, PrivacySettings(), b"a")
+    assert not exchange.exchange_spending(request._replace(reading=None), False).status.error
     budget.charge_release(STEP, request.settings)
     assert exchange.exchange_spending(request, False).needs_declaration
 
@@ -512,7 +435,7 @@ def test_new_declaration_in_a_disk_image_is_rejected(
     monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "runtime"))
     monkeypatch.setattr(asyncio_host, "verify_manifest", lambda *_: Mock(genesis=Mock(hash=b"a")))
     config = Mock(site_id="a", ca_file=__file__, state_directory=tmp_path / "state")
-    config.notes.privacy_budget_file = tmp_path / "budget"
+    config.notes = Mock(privacy_budget_file=tmp_path / "budget", privacy_budget_copies=())
     asyncio_host.open_store(config, b"").close()
     budget, settings = PrivacyBudget(tmp_path / "budget"), PrivacySettings()
     if evidence == "zfs":
@@ -530,70 +453,10 @@ def test_new_declaration_in_a_disk_image_is_rejected(
     asyncio_host.open_store(config, b"").close()
     history = budget.files.read_history()
     budget.check_declaration(history, settings, is_restored=True)
-    assert history.has_rejected_declaration == bool(evidence)
+    assert history.has_pending_declaration != bool(evidence)
 
 
-def test_generation_is_announced_only_with_the_declared_cost(tmp_path):
-    budget, settings = PrivacyBudget(tmp_path / "budget"), PrivacySettings()
-    budget.declare_spending({"training": 0.6}, settings)
-    exchange = BudgetExchange(budget, Continuity.REBOOTED, None)
-    for has_quorum in (False, True):
-        request = ExchangeRequest(Spending(), settings, b"a", 2**60, True, *[has_quorum] * 3)
-        announced = exchange.exchange_spending(request, False).changes
-        assert bool(announced.generation) == bool(announced.declarations) == has_quorum
-
-
-def test_files_have_the_last_plain_step_before_a_private_visit_starts(consortium):
-    positions = []
-    consortium.loop.run_until(lambda: consortium.backup._started_at is None, 2)
-    consortium.backup.announce_plain_steps(5)
-    consortium.backup.call_when_exchanged(
-        lambda: positions.append(consortium.budget.files.read_history().data_position)
-    )
-    consortium.loop.run_for(0.1)
-    assert positions == [5]
-
-
-def test_total_that_0_4_0_announced_under_a_lowered_epsilon_is_restored_exactly(tmp_path):
-    settings, costs = PrivacySettings(epsilon=6.0), {}
-    for epsilon, share in ((8.0, 0.03), (6.0, 0.46)):
-        accountant = create_filter(epsilon, settings.delta)
-        costs[1, Account(accountant.order, "training")] = share * accountant.limit
-    exchange = BudgetExchange(PrivacyBudget(tmp_path / "budget"), Continuity.REBOOTED, None)
-    request = ExchangeRequest(Spending(costs=costs), settings, b"a", 0, *[True] * 4)
-    assert exchange.exchange_spending(request, False).status.spent_share == pytest.approx(0.46)
-
-
-def restore_totals_of_0_4_0(tmp_path, phases):
-    """Return the restored and the true share at epsilon 6, given (epsilon, mechanism, count)."""
-    settings, costs = PrivacySettings(epsilon=6.0), {}
-
-    def compute_total(accountant, charges):
-        return sum(count * accountant.compute_cost(item[2], item[1]) for _, item, count in charges)
-
-    for index, (epsilon, _, _) in enumerate(phases):
-        accountant = create_filter(epsilon, settings.delta)
-        total = compute_total(accountant, phases[: index + 1])
-        costs[1, Account(accountant.order, "training")] = total
-    exchange = BudgetExchange(PrivacyBudget(tmp_path / "budget"), Continuity.REBOOTED, None)
-    request = ExchangeRequest(Spending(costs=costs), settings, b"a", 0, *[True] * 4)
-    accountant = create_filter(settings.epsilon, settings.delta)
-    true_share = compute_total(accountant, phases) / accountant.limit
-    return exchange.exchange_spending(request, False).status.spent_share, true_share
-
-
-def test_outdated_total_of_0_4_0_at_the_current_order_refunds_nothing(tmp_path):
-    share, true_share = restore_totals_of_0_4_0(tmp_path, [(6.0, STEP, 1), (8.0, LARGE_STEP, 3)])
-    assert share >= true_share > 1
-
-
-@pytest.mark.xfail(strict=True, reason="the totals of 0.4.0 do not show which order is the newest")
-def test_large_total_of_0_4_0_from_before_a_lowered_epsilon_is_restored_exactly(tmp_path):
-    share, true_share = restore_totals_of_0_4_0(tmp_path, [(8.0, LARGE_STEP, 1), (6.0, STEP, 1)])
-    assert share == pytest.approx(true_share)
-
-
-def test_restart_leaves_the_files_as_they_are(consortium):
+def test_restart_leaves_the_spending_as_it_is(consortium):
     for delay_s in (0, 0.01, 3):
         consortium.budget.charge_release(REPORT, consortium.settings)
         consortium.backup.request_exchange()
@@ -601,7 +464,8 @@ def test_restart_leaves_the_files_as_they_are(consortium):
         consortium.loop.run_for(delay_s)
         consortium.stop_sites([0])
         consortium.start_node()
-        assert consortium.budget.files.read_history() == expected
+        history = consortium.budget.files.read_history()
+        assert (history.charges, history.bounds) == (expected.charges, {})
 
 
 def test_restored_costs_are_exact_under_other_limits(consortium):
@@ -633,16 +497,17 @@ def test_copy_that_appears_late_is_not_counted_twice(tmp_path, monkeypatch):
     consortium.check_recorded_spending()
 
 
-def test_position_is_announced_while_the_held_out_budget_is_exceeded(consortium):
+def test_visit_count_is_reserved_while_the_held_out_budget_is_exceeded(consortium):
     backup = consortium.back_up_machine()
     consortium.set_privacy(epsilon=12.0)
     assert consortium.release_result(Mechanism("held_out", 0.7, 1.0))
     consortium.set_privacy(epsilon=8.0)
     assert consortium.backup.get_status().held_out_spent_share > 1
+    consortium.budget.verify_history(1)
     assert consortium.release_result(STEP, 2)
     consortium.restore_machine(backup)
     consortium.start_node()
-    assert consortium.budget.files.read_history().data_position == 2
+    assert consortium.budget.files.read_history().visit_count == 2
 
 
 def test_steps_without_privacy_are_not_missing_after_a_restore(consortium):
@@ -674,20 +539,6 @@ def test_update_is_dropped_if_its_charge_was_lost(consortium, error_type):
     assert [type(output) for output in outputs] == [error_type]
 
 
-def test_update_is_dropped_if_a_lost_cost_arrives_during_its_visit(consortium):
-    """The update and the lost step each fit the budget, and together exceed it."""
-    large_step, outputs = Mechanism("training", 1.05, 1.0), []
-    lose_release(consortium, large_step, "block_and_reboot")
-    visit = PrivateVisit(consortium.backup, outputs.append, None)
-    consortium.budget.charge_release(large_step, consortium.settings, 2)
-    consortium.start_site(LAST_SITE)
-    consortium.loop.run_for(8)
-    assert consortium.backup.get_status().spent_share > 1
-    visit.finish_visit("update")
-    consortium.loop.run_for(1)
-    assert [type(output) for output in outputs] == [WorkerError]
-
-
 def test_no_visit_is_prepared_before_the_site_has_caught_up(consortium):
     consortium.stop_sites([0])
     consortium.start_node(duration_s=0)
@@ -696,19 +547,6 @@ def test_no_visit_is_prepared_before_the_site_has_caught_up(consortium):
         trainer.prepare_visit(consortium.manifest, 1)
         assert client.prepare.called == is_caught_up
         consortium.loop.run_for(4)
-
-
-def test_cost_is_announced_before_the_first_part_of_an_update(consortium):
-    table, positions = consortium.hosts[0].engine.spendings, []
-
-    def record_position(*_):
-        positions.append(table.get_own_spending().data_position)
-
-    visit = PrivateVisit(consortium.backup, record_position, record_position)
-    consortium.budget.charge_release(STEP, consortium.settings, 2)
-    visit.report_deltas("update", 1)
-    consortium.loop.run_for(1)
-    assert positions == [2]
 
 
 @pytest.mark.parametrize("fault", ["unmounted", "hung"])
@@ -733,55 +571,49 @@ def test_unusable_copy_is_named_and_stops_only_the_releases(tmp_path, monkeypatc
     assert trainer.is_ready() and consortium.release_result(STEP)
 
 
-def test_proposal_carries_its_cost(consortium):
-    for host in consortium.hosts.values():
-        host.engine.spendings.send_changes = lambda: None
-    table, messages = consortium.hosts[0].engine.spendings, []
-    consortium.hosts[1].engine.context.network.subscribe(
-        Spendings, lambda *item: messages.append(item)
-    )
-    assert consortium.release_result(STEP, 2)
-    consortium.wait_for_saves(2 * SITE_COUNT)
-    assert consortium.hosts[1].engine.spendings._spendings[0] == table.get_own_spending()
-    assert not messages
-
-
-def move_site(consortium):
-    """Stop site 0, and leave it as under a new index, of which no member has a spending."""
-    consortium.stop_sites(consortium.sites)
-    for machine in consortium.machines:
-        del machine.disk.values[get_spending_key(0)]
-    manifest = consortium.manifest
-    sites = (replace(manifest.sites[0], move_count=1), *manifest.sites[1:])
-    consortium.sign_manifest(replace(manifest, serial=manifest.serial + 1, sites=sites))
-    consortium.start_sites(consortium.sites[1:])
-    consortium.install_newest_manifest(1)
-
-
-@pytest.mark.parametrize("has_backup", [False, True])
-def test_moved_site_that_lost_its_files_needs_a_declaration(consortium, tmp_path, has_backup):
+@pytest.mark.parametrize("method", ["file_copy_and_reboot", "block_and_reboot", "empty_state"])
+def test_restored_site_continues_while_members_are_absent(consortium, method):
     backup = consortium.back_up_machine()
-    assert consortium.release_result(LARGE_STEP)
-    move_site(consortium)
-    consortium.restore_machine(backup, "empty_state")
-    if not has_backup:
-        for path in (tmp_path / "site").iterdir():
-            path.unlink()
-    consortium.start_node(12)
-    assert not consortium.release_result(STEP)
-    assert "new index" in consortium.backup.get_status().error
-    consortium.budget.declare_spending({"training": 0.5}, consortium.settings)
-    consortium.loop.run_for(2)
-    assert consortium.release_result(STEP)
-
-
-def test_moved_site_with_intact_files_stores_its_spending_under_the_new_index(consortium):
-    backup = consortium.back_up_machine()
-    assert consortium.release_result(LARGE_STEP)
-    move_site(consortium)
-    consortium.start_node(12)
-    assert consortium.release_result(STEP)
-    consortium.restore_machine(backup, "empty_state")
-    consortium.start_node(12)
+    assert consortium.release_result(LARGE_STEP) and consortium.release_result(REPORT)
+    consortium.stop_sites([LAST_SITE - 1, LAST_SITE])
+    consortium.restore_machine(backup, method)
+    consortium.start_node(8)
     assert consortium.release_result(STEP)
     consortium.check_recorded_spending()
+
+
+def test_restored_site_refuses_only_until_it_has_read_its_reservation(consortium):
+    consortium.restore_machine(consortium.back_up_machine())
+    consortium.start_node(0.002)
+    backup = consortium.backup
+    assert "once it has read its reservation" in backup.get_refusal() and backup.is_awaiting_replies
+    assert consortium.loop.run_until(lambda: not backup.is_awaiting_replies, REPLY_TIMEOUT_S)
+    assert backup.get_refusal() is None
+
+
+def test_majority_has_the_cost_on_disk_before_the_first_part_of_an_update(consortium):
+    site_counts = []
+
+    def count_sites(*_):
+        spent = consortium.budget.files.read_history().compute_totals(4)
+        assert consortium.get_reservation().costs == spent
+        expected = msgspec.msgpack.encode(consortium.get_reservation())
+        disks = [machine.disk.synced_values.values() for machine in consortium.machines]
+        site_counts.append(sum(any(expected in value for value in disk) for disk in disks))
+
+    visit = PrivateVisit(consortium.backup, count_sites, count_sites)
+    consortium.budget.charge_release(STEP, consortium.settings, 2)
+    visit.report_deltas("update", 1)
+    consortium.loop.run_for(3)
+    assert [count > SITE_COUNT // 2 for count in site_counts] == [True]
+
+
+def test_stopping_site_releases_nothing_after_closing_its_run(consortium):
+    errors = []
+    consortium.hosts[0].engine.drain()
+    consortium.loop.run_for(0.1)
+    assert consortium.budget.files.read_history().reservation_use.is_closed
+    consortium.budget.charge_release(STEP, consortium.settings)
+    consortium.backup.announce_spending(consortium.backup.restore_count, errors.append)
+    consortium.loop.run_for(4)
+    assert not errors

@@ -144,19 +144,6 @@ def test_full_queue_drops_the_least_urgent_frames_but_completes_a_started_one():
     assert site.scheduler.bulk_size == 0
 
 
-def test_full_control_queue_keeps_a_frame_that_is_not_droppable():
-    site = SimulatedSite(None)
-    link = SimulatedLink(site)
-    link.is_writable = False
-    link.send_frames(0, count=4, size=MAX_FRAME_SIZE // 2)
-    site.scheduler.enqueue_frame(link.queue, b"\1" * (MAX_FRAME_SIZE // 2), 0, is_droppable=False)
-    link.send_frames(0, count=1, size=1)
-    link.is_writable = True
-    site.scheduler.send_backlog()
-    site.run_until()
-    assert [frame[0] for _, frame in link.arrivals] == [0, 0, 0, 1]
-
-
 def test_control_queue_is_bounded_and_discarding_frees_everything():
     site = SimulatedSite(None)
     link = SimulatedLink(site)

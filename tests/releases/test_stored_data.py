@@ -25,6 +25,7 @@ from parallax_walk.config.signed_manifest import decode_unverified_manifest, sig
 from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.notes.store import NoteStore
 from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.protocol.reservations import UnknownCause
 from parallax_walk.storage import layout
 from parallax_walk.storage.ledger_reader import read_ledger, read_manifests
 from parallax_walk.storage.marker_files import MARKER_NAME
@@ -128,8 +129,7 @@ def check_upgraded_history(history, stored):
     """The charges of `stored` count exactly once, and the declaration has concealed no error."""
     assert {key: count for key, count in history.charges.items() if not key[0]} == stored.charges
     assert history.data_position > stored.data_position
-    assert history.waiver_count == stored.waiver_count and not history.missing_step_count
-    assert not history.restored_run_id and not history.lost_state_run_id
+    assert not history.incomplete_run_id and not history.restored_run_id
     accountant = create_filter(history.declaration.epsilon, history.declaration.delta)
     for split in SPLITS:
         charged_cost = History(history.charges).compute_cost(split, accountant)
@@ -174,13 +174,10 @@ def test_cluster_resumes_without_losing_a_saved_update(expected, tmp_path):
         check_upgraded_history(PrivacyBudget(path).files.read_history(), stored)
 
 
-NO_EVIDENCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="resembles a new site")
-
-
 @pytest.mark.parametrize("expected", ["0_4_0"], indirect=True)
 @pytest.mark.parametrize(
     ("has_new_manifest", "has_state_directory"),
-    [(False, False), (True, True), pytest.param(True, False, marks=NO_EVIDENCE)],
+    [(False, False), (True, True), (True, False)],
 )
 def test_site_restored_to_its_legacy_enrolment_needs_a_declaration(
     expected, tmp_path, has_new_manifest, has_state_directory
@@ -217,7 +214,7 @@ def test_site_restored_to_its_legacy_enrolment_needs_a_declaration(
 
     asyncio.run(run_first_exchange())
     history = read_history()
-    assert history.legacy_recovery_run_id > history.verified_run_id
+    assert history.unknown_cause is UnknownCause.UNRECORDED_PERIOD
     config = load_node_config(cluster.get_config_path("s000"))
     notes = replace(config.notes, privacy_budget_file=str(tmp_path / "unused.sqlite"))
     config = replace(config, notes=notes, state_directory=str(tmp_path / "unused"))

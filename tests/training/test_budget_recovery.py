@@ -13,11 +13,8 @@ from opacus.accountants.analysis import rdp
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError, StorageError
-from parallax_walk.protocol.spending import Spending
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
-from parallax_walk.training.privacy.history import History
-from parallax_walk.training.privacy.lost_costs import describe_spending, restore_costs
 from parallax_walk.training.privacy.plan import plan_step
 
 SHORT_PLAN, LONG_PLAN = (PrivacySettings(planned_visit_count=count) for count in (10, 1000))
@@ -74,35 +71,15 @@ def test_one_remaining_file_restores_every_charge(budget, tmp_path, names, fault
 
 
 @pytest.mark.parametrize("fault", ["deleted", "restored"])
-def test_loss_of_every_file_stops_all_releases_until_the_spending_is_declared(
-    budget, tmp_path, fault
-):
+def test_declaration_after_the_loss_of_every_file_is_never_lowered(budget, tmp_path, fault):
     expected = run_site(budget, tmp_path / "backup")
     damage_files(budget, FILE_NAMES, fault, tmp_path / "backup")
-    with pytest.raises(PrivacyBudgetError, match="site declare-budget"):
-        charge_step(budget, 5, LONG_PLAN)
-    with pytest.raises(PrivacyBudgetError, match="of this site's 5 committed steps"):
-        budget.charge_release(REPORT, LONG_PLAN)
-    status = budget.read_status(LONG_PLAN)
-    assert "is unknown" in status.error
-    assert (status.spent_share, status.held_out_spent_share, status.epsilon) == (None, None, None)
     budget.declare_spending({"training": expected.spent_share, "held_out": 1.0}, LONG_PLAN)
-    with pytest.raises(PrivacyBudgetError, match="lack 1 of"):
-        budget.verify_history(6)
     budget.declare_spending({"training": 0.0, "held_out": 0.0}, LONG_PLAN)
     assert budget.read_status(LONG_PLAN).spent_share == pytest.approx(expected.spent_share)
     charge_step(budget, 5, LONG_PLAN)
     with pytest.raises(PrivacyBudgetError, match="budget is spent"):
         budget.charge_release(REPORT, LONG_PLAN)
-    with pytest.raises(PrivacyBudgetError, match="lack 1 of"):
-        budget.verify_history(7)
-
-
-def test_declaration_before_the_start_covers_the_steps_up_to_the_next_charge(budget):
-    budget.declare_spending({"training": 0.3}, LONG_PLAN)
-    charge_step(budget, 40, LONG_PLAN)
-    with pytest.raises(PrivacyBudgetError, match="lack 2 of"):
-        budget.verify_history(43)
 
 
 @pytest.mark.parametrize("charge_count", [0, 20])
@@ -155,8 +132,6 @@ def test_budget_lasts_the_planned_visits_beside_other_charges_and_plain_steps(bu
     random, position = Random(seed), 0
     for visit_count in range(SHORT_PLAN.planned_visit_count):
         position += random.choice([0, 0, 50])
-        with budget.files.edit_history() as history:
-            restore_costs(history, Spending(position))
         assert budget.verify_history(position) == visit_count
         step_count = random.choice([1, 3])
         # All attempts but the last are dropped.
@@ -167,25 +142,6 @@ def test_budget_lasts_the_planned_visits_beside_other_charges_and_plain_steps(bu
         for index in range(3):
             charge_step(budget, position + index)
     assert 0.95 < budget.read_status(SHORT_PLAN).spent_share <= 1
-
-
-def test_other_sites_restore_the_visit_count(budget):
-    for position in (0, 1, 1, 2):
-        charge_step(budget, position)
-    history = History(token_position=3)
-    restore_costs(history, describe_spending(budget.files.read_history(), Spending(), SHORT_PLAN))
-    assert history.committed_visit_count == 3
-
-
-def test_steps_without_privacy_are_not_missing(budget, tmp_path):
-    with budget.files.edit_history() as history:
-        restore_costs(history, Spending(400))
-    shutil.copytree(budget.path.parent, tmp_path / "backup")
-    charge_step(budget, 400)
-    charge_step(budget, 401)
-    damage_files(budget, FILE_NAMES, "restored", tmp_path / "backup")
-    with pytest.raises(PrivacyBudgetError, match="lack 2 of"):
-        charge_step(budget, 402)
 
 
 def test_visit_at_an_old_position_does_not_make_the_file_look_restored(budget):

@@ -1,21 +1,23 @@
-"""Keeps a site's budget files and the consortium's copy of its spending equal.
+"""Keeps a site's reservation at or above its budget files, and holds back results beyond it.
 
 A copy can be on a network share that hangs, so the event loop touches no file.
 """
 
-import logging
+import math
 from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.recovery_histories import get_legacy_generation, get_lossy_generation
+from parallax_walk.engine import events
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError, StorageError, WorkerError
+from parallax_walk.migrations.spending import may_have_unrecorded_period
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest, ExchangeResult
+from parallax_walk.node.budget_lead import select_reservation
 from parallax_walk.protocol.rejoin import Continuity
-from parallax_walk.protocol.spending import Spending
+from parallax_walk.protocol.reservations import Reading, covers_costs
 from parallax_walk.storage.layout import (
     ACCEPTOR_KEY,
     LEGACY_STATE_KEY,
@@ -26,14 +28,17 @@ from parallax_walk.storage.layout import (
 from parallax_walk.storage.store import Store
 from parallax_walk.training.contribution import BudgetStatus
 from parallax_walk.training.privacy.budget import PrivacyBudget
-
-logger = logging.getLogger(__name__)
+from parallax_walk.walk.state import decode_walk_state, get_data_position
 
 POLL_INTERVAL_S, EXCHANGE_TIMEOUT_S, CONFIRMATION_TIMEOUT_S = 1.0, 20.0, 60.0
-MAX_LISTED_SITE_COUNT = 5
+# A rejoined site leaves the route if its copy of the reservations stays incomplete for this long.
+READING_TIMEOUT_S = 5.0
 _OUTDATED_FILE_MESSAGE = "the result was charged to an outdated privacy budget file"
-_UNCONFIRMED_MESSAGE = "no quorum of the acceptors has stored this site's privacy spending"
-_DECLARE_COMMAND = "`parallax site declare-budget`"
+_UNCONFIRMED_MESSAGE = "no majority of the members has witnessed this site's privacy reservation"
+_UNREAD_MESSAGE = (
+    "the spent privacy budget is unknown: no neighbor has a complete copy of the privacy "
+    "reservations, so the site neither trains nor reports; start the absent members"
+)
 
 JobRunner = Callable[
     [Callable[[], ExchangeResult], Callable[[ExchangeResult | ParallaxError], None]], None
@@ -56,8 +61,7 @@ class BudgetBackup:
         self._budget = budget
         self._context = site.context
         self._replica = site.replica
-        self._table = site.spendings
-        self._quorum = site.spending_quorum
+        self._reservations = site.reservations
         self._run_job = run_job
         store = site.context.host.disk.store
         self._pending_restore = _detect_restore(store)
@@ -65,10 +69,18 @@ class BudgetBackup:
             self._replica.writer.set_value(PENDING_RESTORE_KEY, self._pending_restore.value)
         self._has_legacy_state = bool(store.read_value(LEGACY_STATE_KEY))
         # After a restore of its enrolment, only manifest_file shows that the site may have run.
-        if has_legacy_manifest or has_legacy_state(store.read_value):
+        site_id = self._context.get_site_id(self._context.site)
+        is_lost = self._pending_restore is RestoreEvidence.LOST_STATE
+        if (
+            has_legacy_manifest
+            or has_legacy_state(store.read_value)
+            or may_have_unrecorded_period(self.manifest, site_id, is_lost)
+        ):
             self._has_legacy_state = True
             self._replica.writer.set_value(LEGACY_STATE_KEY, b"1")
-        self._exchange = BudgetExchange(budget, store.continuity, self._pending_restore)
+        self._exchange = BudgetExchange(
+            budget, store.continuity, self._pending_restore, site.context.host.clock.get_unix_time()
+        )
         self._result: ExchangeResult | None = None
         self.storage_error: str | None = None
         # How often this process has written lost releases to the files.
@@ -81,14 +93,16 @@ class BudgetBackup:
         self._running_callbacks: list[Callable[[], None]] = []
         self._queued_callbacks: list[Callable[[], None]] = []
         self._is_exchange_requested = False
-        self._was_confirmed_at_exchange = False
-        # Whether steps without privacy were announced since the last exchange started.
-        self._has_new_plain_steps = False
+        # The reservation as it was before the first request of this process.
+        self._reading: Reading | None = None
+        self._has_requested = self._is_closed = False
+        self._reading_deadline = math.inf
+        self._waiting_count = 0
+        # The inputs of the last decision on a reservation.
+        self._planned_key: object = None
         self._has_lost_state = self._replica.state.identity.has_lost_state
         self._replica.add_commit_listener(lambda records: self._record_lost_state())
-        self._table.own_change_listeners.append(self.request_exchange)
-        self._quorum.on_progress = self.request_exchange
-        self._quorum.request_confirmation()
+        self._reservations.poll_listeners.append(self._poll_reservation)
         self._poll_files()
 
     @property
@@ -97,15 +111,16 @@ class BudgetBackup:
         return self._context.manifest
 
     @property
-    def is_caught_up(self) -> bool:
-        return self._replica.is_caught_up and self._result is not None
+    def is_verified(self) -> bool:
+        """Whether the files account for every release of the site's earlier processes."""
+        return self._result is not None and self._result.forecast is not None
 
     @property
     def is_awaiting_replies(self) -> bool:
-        """Whether there is a refusal that the members' replies can end, without an operator."""
-        if self.storage_error or self._result is None or not self.get_refusal():
+        """Whether the members' replies can still verify the spending, without an operator."""
+        if self.storage_error or self.is_verified or not self.manifest.training.privacy.enabled:
             return False
-        return self._result.needs_all_replies and not self._result.needs_declaration
+        return self._result is None or not self._result.needs_declaration
 
     def get_status(self) -> BudgetStatus | None:
         """Return the status as of the last exchange, or None without privacy or an exchange."""
@@ -123,23 +138,8 @@ class BudgetBackup:
             return None
         if self.storage_error is not None or (result := self._result) is None:
             return self.storage_error
-        if result.needs_declaration:
-            if result.is_restore_assumed:
-                return result.status.error
-            if not result.has_new_recovery:
-                return (
-                    f"{result.status.error}; no declaration is known since its upgrade from a "
-                    f"release before 0.5.0; run {_DECLARE_COMMAND}"
-                )
-            cause = "the consortium was recovered since"
-            if self._context.manifest.sites[self._context.site].move_count:
-                cause = f"`reconcile` gave this site a new index or {cause}"
-            return (
-                f"{result.status.error}; {cause}, so every member may have lost releases of this "
-                f"site; run {_DECLARE_COMMAND}, with 0 if it has never trained or reported"
-            )
-        if result.needs_all_replies:
-            return f"{result.status.error}; {self._describe_wait()}"
+        if self._reading is None and self._context.get_time() > self._reading_deadline:
+            return _UNREAD_MESSAGE
         return result.status.error
 
     def request_exchange(self, callback: Callable[[], None] | None = None) -> None:
@@ -150,12 +150,15 @@ class BudgetBackup:
         if self._started_at is None:
             self._start_exchange()
 
-    def call_when_exchanged(self, callback: Callable[[], None]) -> None:
-        """Call `callback` once the files have all that the other sites have reported."""
-        if self._started_at is None and not self._has_new_plain_steps:
+    def call_when_verified(self, callback: Callable[[], None]) -> None:
+        """Call `callback` once `is_verified` holds or there is a refusal."""
+        if self.get_refusal() or (self.is_verified and self._started_at is None):
             callback()
+        elif self._started_at is not None:
+            # The worker must not meet a file that hangs.
+            self._running_callbacks.append(partial(self.call_when_verified, callback))
         else:
-            self.request_exchange(callback)
+            self._queued_callbacks.append(partial(self.call_when_verified, callback))
 
     def request_write_test(self) -> None:
         """Call this after a worker's failure, which an unwritable file may have caused."""
@@ -166,57 +169,103 @@ class BudgetBackup:
     ) -> None:
         """A charged result may be sent once `callback` gets None, and must be dropped otherwise.
 
-        None means that a quorum has stored its cost, and knew of no cost that the files lacked.
+        None means that a witnessed reservation covers all that the files have.
         `restore_count` is the value from before the charge, whose check ignored any later restore.
         """
         deadline = self._context.get_time() + CONFIRMATION_TIMEOUT_S
 
         def finish_announcement() -> None:
+            error: ParallaxError | None = None
             if self.storage_error is not None:
-                callback(StorageError(self.storage_error))
+                error = StorageError(self.storage_error)
             elif restore_count != self.restore_count:
-                callback(WorkerError(_OUTDATED_FILE_MESSAGE))
+                error = WorkerError(_OUTDATED_FILE_MESSAGE)
             elif refusal := self.get_refusal():
-                callback(WorkerError(refusal))
-            elif self._was_confirmed_at_exchange and self._quorum.is_confirmed:
-                callback(None)
-            elif self._context.get_time() > deadline:
-                callback(WorkerError(_UNCONFIRMED_MESSAGE))
-            else:
-                self._queued_callbacks.append(finish_announcement)
+                error = WorkerError(refusal)
+            elif not self._is_spending_reserved():
+                if self._context.get_time() <= deadline:
+                    self._set_waiting_count(self._waiting_count + 1)
+                    self._queued_callbacks.append(repeat_check)
+                    return
+                error = WorkerError(_UNCONFIRMED_MESSAGE)
+            callback(error)
+
+        def repeat_check() -> None:
+            self._set_waiting_count(self._waiting_count - 1)
+            finish_announcement()
 
         self.request_exchange(finish_announcement)
 
-    def announce_plain_steps(self, end_position: int) -> None:
-        """Steps without privacy advance the data position, and need no budget file."""
-        if self._result is None or not self._result.has_missing_steps:
-            self._table.announce_spending(Spending(end_position))
-            self._has_new_plain_steps = True
+    def _set_waiting_count(self, count: int) -> None:
+        self._waiting_count, self._reservations.is_result_waiting = count, count > 0
+        self._context.request_poll()
+
+    def _is_spending_reserved(self) -> bool:
+        if self._is_closed or self._result is None or self._result.forecast is None:
+            return False
+        return self._reservations.permit.allows_release(self._result.forecast.spent.costs)
 
     def _record_lost_state(self) -> None:
         """The replica clears its flag when it rejoins, which can precede the next exchange."""
-        self._has_lost_state |= self._replica.state.identity.has_lost_state
+        if self._replica.state.identity.has_lost_state and not self._has_lost_state:
+            self._has_lost_state = True
+            self._reservations.stored.record_lost_state()
 
-    def _describe_wait(self) -> str:
-        if not (sites := self._quorum.list_unanswered()):
-            return "it waits for a quorum of the acceptors"
-        names = ", ".join(map(self._context.get_site_id, sites[:MAX_LISTED_SITE_COUNT]))
-        if len(sites) > MAX_LISTED_SITE_COUNT:
-            names += f" and {len(sites) - MAX_LISTED_SITE_COUNT} more"
-        return (
-            f"it waits for {names}; start those sites, have them removed, or run {_DECLARE_COMMAND}"
-        )
+    def _poll_reservation(self) -> None:
+        reading = self._read_reservation()
+        if (reading, self._context.is_draining) != (self._reading, self._is_closed):
+            self._reading, self._is_closed = reading, self._context.is_draining
+            self.request_exchange()
+        elif self._waiting_count and self._started_at is None and self._is_spending_reserved():
+            self.request_exchange()
+        self._renew_reservation()
+
+    def _read_reservation(self) -> Reading | None:
+        if self._has_requested:
+            return Reading(None, self._replica.witnessed.anchor.step_offset)
+        if self._replica.has_rejoined:
+            deadline = self._context.get_time() + READING_TIMEOUT_S
+            self._reading_deadline = min(self._reading_deadline, deadline)
+        # A declaration is checked against the limit of the newest manifest.
+        if self.manifest.serial < self._replica.anchor.manifest_serial:
+            return self._reading
+        return self._reservations.read_reservation() or self._reading
+
+    def _renew_reservation(self) -> None:
+        if self._result is None or (forecast := self._result.forecast) is None:
+            return
+        reservations, entry = self._reservations, self._replica.latest.chain.entries[-1]
+        own, stored = reservations.permit.newest, reservations.own_entry.reservation
+        key = forecast, entry.record.hash, own, self._waiting_count, self._is_closed
+        if key == self._planned_key:
+            return
+        self._planned_key = key
+        required = requested = forecast.spent
+        site, position = self._context.site, self._result.data_position
+        if not self._is_closed and site in self._context.topology.get_view().trainable:
+            required, requested = select_reservation(forecast, entry, site, position)
+        if own is not None:
+            is_unneeded = self._is_closed or not (
+                required.unused_share or site in decode_walk_state(entry.walk_state).route
+            )
+            is_due = not covers_costs(own.costs, required.costs) or (
+                is_unneeded and own.unused_share > 0
+            )
+        else:
+            is_due = (
+                self._waiting_count > 0
+                or required.unused_share > 0
+                or stored is None
+                or stored.is_migrated
+                or stored.step_offset != self._replica.witnessed.anchor.step_offset
+                or not covers_costs(stored.costs, required.costs)
+            )
+        if is_due:
+            self._has_requested = True
+            reservations.request_reservation(requested)
 
     def _poll_files(self) -> None:
         self._context.host.clock.call_later(POLL_INTERVAL_S, self._poll_files)
-        result = self._result
-        if result is not None and result.is_restore_assumed and result.needs_declaration:
-            # All sites upgrade together, so `request_replies` would cause a burst.
-            self._quorum.request_next_reply()
-        elif result is not None and result.needs_all_replies:
-            self._quorum.request_replies()
-        elif result is not None and result.has_combinable_runs:
-            self._quorum.request_next_reply()
         if self._started_at is None:
             self._start_exchange()
         elif self._context.get_time() - self._started_at > EXCHANGE_TIMEOUT_S:
@@ -231,29 +280,24 @@ class BudgetBackup:
     def _start_exchange(self) -> None:
         self._started_at, self._is_exchange_requested = self._context.get_time(), False
         self._running_callbacks, self._queued_callbacks = self._queued_callbacks, []
-        self._was_confirmed_at_exchange = self._quorum.is_confirmed
-        self._has_new_plain_steps = False
-        anchor = self._replica.anchor
-        site = self._context.manifest.sites[self._context.site]
-        step_offset = anchor.step_offset if anchor.lossy_generation else 0
         request = ExchangeRequest(
-            self._table.get_own_spending(),
-            self._context.manifest.training.privacy,
-            self._context.manifest.genesis.hash,
-            (step_offset or get_lossy_generation(self._context.manifest)) + site.move_count,
-            self._replica.is_caught_up,
-            self._replica.has_rejoined
-            and self._context.manifest.serial >= self._replica.anchor.manifest_serial,
-            is_confirmed=self._quorum.is_confirmed,
-            has_all_replies=not self._quorum.list_unanswered(),
-            has_lost_state=self._has_lost_state,
-            legacy_generation=get_legacy_generation(self._context.manifest),
-            has_legacy_state=self._has_legacy_state,
+            self._reading,
+            self.manifest.training.privacy,
+            self.manifest.genesis.hash,
+            self._has_lost_state,
+            self._has_legacy_state,
+            self._is_closed,
+            self._reservations.own_entry.guarantee,
+            0 if self.is_verified else self._get_token_position(),
         )
         tests_writing = self._tests_writing or self.storage_error is not None
         self._tests_writing = False
         job = partial(self._exchange.exchange_spending, request, tests_writing)
         self._run_job(job, self._finish_exchange)
+
+    def _get_token_position(self) -> int:
+        walk = decode_walk_state(self._replica.witnessed.entries[0].walk_state)
+        return get_data_position(walk, self._context.site)
 
     def _finish_exchange(self, result: ExchangeResult | ParallaxError) -> None:
         previous_refusal = self.get_refusal()
@@ -268,26 +312,24 @@ class BudgetBackup:
                 self._pending_restore = None
                 self._replica.writer.set_value(PENDING_RESTORE_KEY, b"")
                 self._replica.writer.call_when_stored(lambda: None)
-            self._table.announce_spending(result.changes)
-            if result.changes.runs or result.changes.declarations:
-                self._quorum.request_confirmation()
             if result.has_restored_costs:
                 self.restore_count += 1
-                logger.warning("privacy_spending_restored")
-                self._quorum.request_replies()
+                self._context.log_event(events.PrivacySpendingRestored())
                 self.on_restore()
+            self._reservations.announce_guarantee(result.guarantee)
+            self._renew_reservation()
         if (refusal := self.get_refusal()) != previous_refusal:
             self._context.request_poll()
             if refusal is None:
                 self.on_restore()
-        self._invoke_callbacks()
         self._started_at = None
-        if self._is_exchange_requested:
+        self._invoke_callbacks()
+        if self._is_exchange_requested and self._started_at is None:
             self._start_exchange()
 
     def _set_storage_error(self, error: str) -> None:
         if self.storage_error is None:
-            logger.warning("privacy_budget_failed", extra={"fields": {"error": error}})
+            self._context.log_event(events.PrivacyBudgetFailed(error))
         self.storage_error = error
 
     def _invoke_callbacks(self) -> None:

@@ -1,57 +1,58 @@
-"""One comparison of a site's budget files with what the consortium knows. It blocks on files."""
+"""One comparison of a site's budget files with its reservation. It blocks on files."""
 
 from typing import NamedTuple
 
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import StorageError
+from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.protocol.rejoin import Continuity
-from parallax_walk.protocol.spending import Spending
+from parallax_walk.protocol.reservations import (
+    FileEvidence,
+    Guarantee,
+    Reading,
+    Reservation,
+    UnknownCause,
+    find_unknown_cause,
+    select_stricter,
+)
 from parallax_walk.storage.layout import RestoreEvidence
 from parallax_walk.training.contribution import BudgetStatus
+from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import PrivacyBudget
-from parallax_walk.training.privacy.history import History
-from parallax_walk.training.privacy.lost_costs import (
-    combine_runs,
-    describe_spending,
-    find_combinable_runs,
-    restore_costs,
+from parallax_walk.training.privacy.forecast import Forecast, forecast_spending
+from parallax_walk.training.privacy.history import (
+    COST_TOLERANCE,
+    DeclarationState,
+    History,
+    ReservationUse,
+    convert_to_bounds,
 )
 
 
 class ExchangeRequest(NamedTuple):
-    known: Spending
+    # None until the site has read its reservation. It omits those that this process requested.
+    reading: Reading | None
     settings: PrivacySettings
     genesis_hash: bytes
-    # The step offset of the last lossy recovery, or else its generation, or 0, plus the site's
-    # `move_count`. It rises whenever every member may have lost the site's spending.
-    generation: int
-    is_caught_up: bool
-    has_rejoined: bool
-    # Whether a quorum of the acceptors has `known` on disk, and `known` has all that it stores.
-    is_confirmed: bool
-    # Whether every member has answered since the node started.
-    has_all_replies: bool
     # Whether the replica has lacked its own state, which a certificate can reveal after the start.
     has_lost_state: bool = False
-    # The generation of the newest recovery by a release before 0.5.0, or 0.
-    legacy_generation: int = 0
-    # Whether a release before 0.5.0 created the state directory, or signed its manifest_file.
+    # Whether the site may have run a release before 0.5.0.
     has_legacy_state: bool = False
+    # Whether this process will release no further result.
+    is_closed: bool = False
+    guarantee: Guarantee | None = None
+    # The number of this site's committed steps.
+    token_position: int = 0
 
 
 class ExchangeResult(NamedTuple):
     status: BudgetStatus
-    # What the consortium lacks.
-    changes: Spending
+    # None while the spending is not verified.
+    forecast: Forecast | None
+    data_position: int
+    guarantee: Guarantee | None
     has_restored_costs: bool
-    has_missing_steps: bool
     needs_declaration: bool
-    # Whether a recovery or a new index, and not only the upgrade, may have lost a release.
-    has_new_recovery: bool
-    # If this is set, `status.error` has the cause and the remedy.
-    is_restore_assumed: bool
-    needs_all_replies: bool
-    has_combinable_runs: bool
     # If this is set, the other fields describe a history that could not be stored.
     write_error: str | None
 
@@ -60,136 +61,157 @@ class BudgetExchange:
     """`continuity` is that of the state directory. Use an instance in one thread at a time."""
 
     def __init__(
-        self, budget: PrivacyBudget, continuity: Continuity, evidence: RestoreEvidence | None
+        self,
+        budget: PrivacyBudget,
+        continuity: Continuity,
+        evidence: RestoreEvidence | None,
+        start_unix_time: float,
     ) -> None:
         self._evidence = evidence
         self._budget = budget
         self._continuity = continuity
-        self._has_started = False
+        self._start_unix_time = start_unix_time
+        # The last stored history, which restores files that are replaced while the node runs.
+        self._history: History | None = None
         self._key: object = None
         self._result: ExchangeResult | None = None
 
     def exchange_spending(self, request: ExchangeRequest, tests_writing: bool) -> ExchangeResult:
         """Raise StorageError if a file is unreadable. Unchanged files are not read again."""
         files = self._budget.files
-        revisions = files.get_revisions(), self._budget.shared.read_entries()
-        if self._result is not None and not tests_writing and (request, revisions) == self._key:
-            return self._result._replace(has_restored_costs=False, changes=Spending())
-        write_error, has_restored_costs, changes, self._key = None, False, Spending(), None
+        key = request, files.get_revisions(), self._budget.shared.read_entries()
+        if self._result is not None and not tests_writing and key == self._key:
+            return self._result._replace(has_restored_costs=False)
+        write_error, has_restored_costs, self._key = None, False, None
         try:
             with files.edit_history(tests_writing) as history:
-                is_restored = not self._has_started and self._start_process(history)
-                self._budget.check_declaration(history, request.settings, is_restored)
-                lacked_costs = restore_costs(history, request.known)
-                _verify_history(history, request)
+                lacked_costs = self._update_history(history, request)
                 self._budget.share_spending(history, request.settings)
         except StorageError as error:
             write_error, history = str(error), files.read_history()
-            restore_costs(history, request.known)
         else:
-            self._has_started, has_restored_costs = True, lacked_costs
-            generation = _get_generation(history, request)
-            changes = describe_spending(history, request.known, request.settings, generation)
-            # Otherwise a member may know of a release that the combined entry would erase.
-            if request.has_all_replies and history.run_id == history.verified_run_id:
-                changes = changes.merge_copy(combine_runs(history, request.known, request.settings))
-            self._key = request._replace(known=request.known.merge_copy(changes)), revisions
+            self._history, self._key, has_restored_costs = history, key, lacked_costs
+        status = self._budget.describe_history(history, request.settings)
+        is_verified = request.reading is not None and history.is_verified and not write_error
+        # After a detected restore, the members may know that the site has already declared.
+        is_decided = request.reading is not None or not history.is_restored
         self._result = ExchangeResult(
-            self._budget.describe_history(history, request.settings),
-            changes,
+            status,
+            forecast_spending(history, request.settings) if is_verified else None,
+            history.data_position,
+            history.guarantee,
             has_restored_costs,
-            history.missing_step_count > 0,
-            _needs_declaration(history, request) and not history.has_rejected_declaration,
-            _has_new_recovery(history, request),
-            history.is_restore_assumed,
-            history.needs_all_replies and not history.has_rejected_declaration,
-            bool(find_combinable_runs(history, request.known)),
+            history.is_incomplete
+            or (is_decided and history.unknown_cause > UnknownCause.MISSING_TABLES)
+            or history.declaration.state is DeclarationState.REJECTED,
             write_error,
         )
         return self._result
 
-    def _start_process(self, history: History) -> bool:
-        """Return whether the state directory was restored.
+    def _update_history(self, history: History, request: ExchangeRequest) -> bool:
+        """Return whether `history` lacked a cost."""
+        previous_cost, is_restored = _sum_costs(history, request.settings), False
+        if self._history is None:
+            is_restored = self._start_process(history)
+        else:
+            history.merge_copy(self._history)
+            history.add_bounds({})
+        history.guarantee = select_stricter(history.guarantee, request.guarantee)
+        if request.has_lost_state:
+            history.restored_run_id = history.run_id
+        self._budget.check_declaration(history, request.settings, is_restored)
+        if request.reading is not None:
+            if request.reading.reservation is not None:
+                self._count_reservation(history, request.reading.reservation, request.settings)
+            _verify_history(history, request.reading, request)
+        elif history.has_unrecorded_period(request.has_legacy_state):
+            history.unverified_run = history.run_id, UnknownCause.UNRECORDED_PERIOD
+        if request.is_closed:
+            _close_run(history)
+        return _sum_costs(history, request.settings) > (1 + COST_TOLERANCE) * previous_cost
 
-        With its copy in memory, a restored site needs only a quorum to show what it lacks.
-        """
-        has_runtime_copy = self._budget.has_runtime_copy()
+    def _start_process(self, history: History) -> bool:
+        """Start a run, and return whether the state directory was restored."""
         is_restored = self._evidence is RestoreEvidence.LOST_STATE or (
             self._evidence is RestoreEvidence.UNUSED_STATE and history != History()
         )
+        is_continuous = (
+            history.run_id > 0
+            and history.is_verified
+            and not is_restored
+            and self._continuity is Continuity.CONTINUOUS
+            and self._budget.has_runtime_copy()
+        )
+        if is_continuous:
+            _close_run(history)
+        run_id = history.start_run(self._start_unix_time)
+        if is_continuous:
+            history.verified_run_id = run_id
         if is_restored:
-            history.lost_state_run_id = history.start_run()
-            if not has_runtime_copy:
-                history.restored_run_id = history.run_id
-        elif not (
-            history.run_id and has_runtime_copy and self._continuity is Continuity.CONTINUOUS
-        ):
-            history.start_run()
+            history.restored_run_id = run_id
         return is_restored
 
+    def _count_reservation(
+        self, history: History, reservation: Reservation, settings: PrivacySettings
+    ) -> None:
+        """Count all of `reservation` as spent, unless the files show its use."""
+        run_id, use = reservation.run_id, history.reservation_use
+        if run_id >= history.declaration.run_id:
+            # The declaration came from a backup, and says nothing about the runs after it.
+            history.declaration = history.declaration._replace(state=DeclarationState.FINAL)
+        if run_id >= history.run_id:
+            history.start_run(self._start_unix_time, run_id)
+        is_closed = use.is_closed and run_id == use.run_id
+        if reservation.serial and (is_closed or run_id == use.counted_run_id):
+            return
+        accountant = create_filter(settings.epsilon, settings.delta)
+        previous_cost = history.compute_cost("training", accountant)
+        history.add_bounds(convert_to_bounds(reservation.costs, run_id))
+        increase = (history.compute_cost("training", accountant) - previous_cost) / accountant.limit
+        history.forfeited_share += max(0.0, min(increase, reservation.unused_share))
+        history.visit_count = max(history.visit_count, reservation.visit_count)
 
-def _verify_history(history: History, request: ExchangeRequest) -> None:
-    if request.has_lost_state:
-        history.lost_state_run_id = history.run_id
-    if _has_undeclared_upgrade(history, request):
-        history.assume_restore()
-    if not request.is_caught_up:
+
+def _verify_history(history: History, reading: Reading, request: ExchangeRequest) -> None:
+    if history.declaration.state is DeclarationState.REJECTED:
         return
-    # Files that `site init` has just created look like those of a site that never released.
-    # A charge can precede this exchange. Only those of run 0, before release 0.5.0, are evidence.
-    is_unused = not history.verified_run_id and all(run_id for run_id, _ in history.charges)
-    if _get_generation(history, request) < min(request.legacy_generation, request.generation):
-        history.assume_restore()
-    elif is_unused and _has_new_recovery(history, request):
-        history.restored_run_id = history.run_id
-    # The copy in memory is outdated if a backup had it, or if the site ran on another machine.
-    has_lost_state = history.lost_state_run_id > history.verified_run_id
-    if has_lost_state and _has_new_recovery(history, request):
-        history.restored_run_id = history.run_id
-    # A reboot can hide a disk image, whose releases no quorum need know after a recovery.
-    if not history.is_verified and _has_new_recovery(history, request):
-        history.recovered_run_id = history.run_id
-    # Until a site has rejoined, a recovery may still follow.
-    is_complete = request.has_rejoined and request.is_confirmed
-    if history.needs_all_replies:
-        is_complete &= request.has_all_replies
-    if is_complete and not _needs_declaration(history, request):
-        declared = Spending(declarations=history.declared_costs)
-        history.spending = history.spending.merge_copy(declared)
-        history.verified_run_id = history.run_id
-    if history.needs_all_replies or history.has_pending_declaration:
-        return
-    if request.generation or request.has_rejoined:
-        generation = max(_get_generation(history, request), request.generation)
-        history.generations[request.genesis_hash] = generation
+    step_offset = history.step_offsets.get(request.genesis_hash, 0)
+    reservation = reading.reservation
+    # Without a reservation to cover them, the token's uncharged steps show that the files are old.
+    is_covered = reservation is not None and not reservation.is_lower_bound
+    lacks_steps = not is_covered and request.token_position > history.data_position
+    if lacks_steps and history.has_unrecorded_period(has_legacy_state=False):
+        history.incomplete_run_id = history.run_id
+    if history.has_pending_declaration:
+        history.add_bounds(dict(history.declaration.bounds))
+        history.declaration = history.declaration._replace(state=DeclarationState.FINAL)
+        if history.is_incomplete and not history.declaration.bounds:
+            return
+    else:
+        has_lost_run = reservation is not None and reservation.run_id > history.verified_run_id
+        evidence = FileEvidence(
+            history.is_verified,
+            step_offset,
+            history.verified_run_id > 0,
+            history.is_restored or has_lost_run,
+            history.has_unrecorded_period(request.has_legacy_state),
+        )
+        if (cause := find_unknown_cause(evidence, reading)) or history.is_incomplete:
+            history.unverified_run = history.run_id, cause
+            return
+    history.verified_run_id = history.run_id
+    history.step_offsets[request.genesis_hash] = max(step_offset, reading.step_offset)
+    if history.reservation_use.run_id != history.run_id:
+        counted_run_id = reading.reservation.run_id if reading.reservation else -1
+        history.reservation_use = ReservationUse(history.run_id, counted_run_id)
 
 
-def _get_generation(history: History, request: ExchangeRequest) -> int:
-    """A site that was added after a recovery may have had a membership that it erased."""
-    return max(history.generations.get(request.genesis_hash, 0), request.known.generation)
+def _sum_costs(history: History, settings: PrivacySettings) -> float:
+    accountant = create_filter(settings.epsilon, settings.delta)
+    return sum(history.compute_cost(split, accountant) for split in SPLITS)
 
 
-def _has_new_recovery(history: History, request: ExchangeRequest) -> bool:
-    """Return whether a recovery since the files were last complete may have lost a release.
-
-    This holds without privacy too: the recovery may have erased every trace of a private period.
-    """
-    return _get_generation(history, request) < request.generation
-
-
-def _has_undeclared_upgrade(history: History, request: ExchangeRequest) -> bool:
-    """An upgraded site announces a generation, or a run other than 0, only after a declaration."""
-    known = request.known
-    if known.generation or any(run_id for run_id, _ in (*known.runs, *known.declarations)):
-        return False
-    return history.has_unverified_upgrade(request.has_legacy_state)
-
-
-def _needs_declaration(history: History, request: ExchangeRequest) -> bool:
-    """Return whether every member may have lost a release of this site."""
-    # After a detected restore, the members may know that the site has already declared.
-    is_decided = request.is_caught_up or history.is_restore_assumed
-    return history.is_restored and (
-        _has_new_recovery(history, request)
-        or (is_decided and _has_undeclared_upgrade(history, request))
-    )
+def _close_run(history: History) -> None:
+    """Record that the files have every release of their run."""
+    if history.reservation_use.run_id == history.run_id:
+        history.reservation_use = history.reservation_use._replace(is_closed=True)

@@ -20,14 +20,14 @@ from parallax_walk.training.contribution import BudgetStatus, Contribution
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.trainer_client import TrainerClient, VisitCallback
 
-# A step is charged while its passes run, so announcing the charge need not delay the handoff.
+# A step is charged while its passes run, so reserving its cost need not delay the handoff.
 CHARGE_POLL_INTERVAL_S = 0.1
 # The node's start waits this long for the budget files, so that its first status has the budget.
 FIRST_EXCHANGE_TIMEOUT_S = 3.0
 
 
 class PrivateVisit:
-    """Passes on no part of a visit's update before a quorum has stored its cost.
+    """Passes on no part of a visit's update before a witnessed reservation covers its cost.
 
     Every step is charged before the first deltas exist, so one announcement covers the visit.
     """
@@ -100,7 +100,7 @@ class WorkerTrainer:
         if self.consent.has_notes:
             await self._client.start()
             is_exchanged = asyncio.Event()
-            self._backup.call_when_exchanged(is_exchanged.set)
+            self._backup.request_exchange(is_exchanged.set)
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(is_exchanged.wait(), FIRST_EXCHANGE_TIMEOUT_S)
 
@@ -145,7 +145,8 @@ class WorkerTrainer:
     def prepare_visit(self, manifest: Manifest, data_position: int) -> None:
         # A preparation can charge a survey.
         refusal = self.consent.get_refusal(manifest) or self._get_budget_refusal()
-        if self._backup.is_caught_up and refusal is None:
+        is_verified = self._backup.is_verified or not manifest.training.privacy.enabled
+        if is_verified and refusal is None:
             self._client.prepare(manifest.training, data_position, manifest.walk.visit_deadline_s)
 
     def preload_weights(self, weights: Weights) -> None:
@@ -190,11 +191,6 @@ class WorkerTrainer:
                 weights, settings, step, data_position, deadline_s, finish, report, age
             )
 
-        def finish_plain_visit(result: TrainedUpdate | ParallaxError) -> None:
-            if not isinstance(result, ParallaxError):
-                self._backup.announce_plain_steps(data_position + result.visit.step_count)
-            callback(result)
-
         def finish_private_visit(result: TrainedUpdate | ParallaxError) -> None:
             # Its callbacks would keep the parent's and the child's weights until the next visit.
             self._private_visit = None
@@ -211,9 +207,9 @@ class WorkerTrainer:
                 )
 
         if settings.privacy.enabled:
-            self._backup.call_when_exchanged(start_private_visit)
+            self._backup.call_when_verified(start_private_visit)
         else:
-            send_visit(finish_plain_visit, report_deltas)
+            send_visit(callback, report_deltas)
 
     def _get_budget_refusal(self) -> str | None:
         return self._backup.get_refusal() if self.consent.has_notes else None

@@ -23,6 +23,7 @@ from parallax_walk.protocol.records import (
     Voter,
     get_quorum_size,
 )
+from parallax_walk.protocol.reservation_table import select_batch_id
 from parallax_walk.protocol.versions import Version
 from parallax_walk.walk.mean_age import sum_excess_age
 from parallax_walk.walk.placement import SPREAD_REBALANCE_SLOTS, choose_next_acceptors
@@ -105,6 +106,7 @@ class RecordBuilder:
             manifest_serial=serial,
             walk_time_ms=walk_time_ms,
             visit=visit,
+            reservation_batch_id=select_batch_id(parent, context.announced_batch_ids),
             hop_count=len(path or ()),
             **changes,
         )

@@ -5,9 +5,11 @@ from typing import TYPE_CHECKING
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.errors import ParallaxError
+from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.evaluation.types import EvaluationTask
-from parallax_walk.protocol.versions import Comparison, Estimate, Measurement
+from parallax_walk.protocol.versions import AbstentionCause, Comparison, Estimate, Measurement
+from parallax_walk.testbed.simulator.budgets import create_mechanism
+from parallax_walk.training.privacy.accountant import create_filter
 
 if TYPE_CHECKING:
     from parallax_walk.testbed.simulator.host import SimulatedHost
@@ -15,6 +17,8 @@ if TYPE_CHECKING:
 
 DURATION_RANGE_S = (0.05, 0.5)
 BASE_LOSS = 5.0
+# A private report costs this share of what is left of the held-out budget.
+REPORT_BUDGET_SHARE = 0.01
 
 
 def compute_loss(weights: Weights, site: int) -> float:
@@ -38,7 +42,11 @@ class SimulatedEvaluator:
         evaluation_id = self._evaluation_id
 
         def finish_evaluation() -> None:
-            if evaluation_id == self._evaluation_id:
+            if evaluation_id != self._evaluation_id:
+                return
+            if manifest.training.privacy.enabled and not manifest.evaluation_texts:
+                self._release_report(self.measure_version(task), callback)
+            else:
                 callback(self.measure_version(task))
 
         self._host.call_later(self._simulation.random.uniform(*DURATION_RANGE_S), finish_evaluation)
@@ -59,3 +67,28 @@ class SimulatedEvaluator:
             else None,
         )
         return Measurement(comparison)
+
+    def _release_report(
+        self,
+        result: Measurement | ParallaxError,
+        callback: Callable[[Measurement | ParallaxError], None],
+    ) -> None:
+        host, backup, evaluation_id = self._host, self._host.budget_backup, self._evaluation_id
+        settings = backup.manifest.training.privacy
+        limit = create_filter(settings.epsilon, settings.delta).limit
+        if backup.get_refusal():
+            return callback(Measurement(abstention_cause=AbstentionCause.SPENDING_UNKNOWN))
+        if not backup.is_verified:
+            return callback(WorkerError("the site has not read its reservation"))
+        if (remaining := limit - host.budget.get_spent_cost("held_out", settings)) <= 0:
+            return callback(Measurement(abstention_cause=AbstentionCause.TOO_FEW_UNITS))
+        mechanism = create_mechanism("held_out", settings, REPORT_BUDGET_SHARE * remaining)
+        host.budget.charge_release(mechanism, settings)
+
+        def finish_announcement(error: ParallaxError | None) -> None:
+            if evaluation_id == self._evaluation_id:
+                if error is None:
+                    self._simulation.budgets.record_release(host, mechanism, settings)
+                callback(error or result)
+
+        return backup.announce_spending(backup.restore_count, finish_announcement)

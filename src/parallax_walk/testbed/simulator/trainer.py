@@ -1,6 +1,6 @@
 """The stand-in for a site's training worker."""
 
-from collections.abc import Callable
+from functools import partial
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -9,9 +9,15 @@ from blake3 import blake3
 from parallax_walk.adapter.update import ChangedPages, Update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.errors import ParallaxError, WorkerError
+from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.errors import ParallaxError, PrivacyBudgetError, WorkerError
+from parallax_walk.node.trainer import PrivateVisit
 from parallax_walk.protocol.records import Visit
+from parallax_walk.testbed.simulator.budgets import create_mechanism
+from parallax_walk.training.privacy.history import Mechanism
+from parallax_walk.training.privacy.plan import compute_step_allowance
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
+from parallax_walk.workers.trainer_client import VisitCallback
 
 if TYPE_CHECKING:
     from parallax_walk.testbed.simulator.host import SimulatedHost
@@ -38,13 +44,16 @@ class SimulatedTrainer:
         self._loop = simulation.loop
         self._random = simulation.random
         self._visit_id = 0
+        self._private_visit: PrivateVisit | None = None
+        # The settings under which the budget was found to be spent.
+        self._spent_settings: PrivacySettings | None = None
         self._ready_at = self._loop.now + self._random.uniform(0, TRAINER_RESTART_S / 2)
 
     def create_initial_weights(self, manifest: Manifest) -> Weights:
         return self._simulation.initial_weights
 
     def is_ready(self) -> bool:
-        return self._loop.now >= self._ready_at
+        return self.get_error() is None
 
     def has_removed_notes(self) -> bool:
         return False
@@ -53,7 +62,12 @@ class SimulatedTrainer:
         return None
 
     def get_error(self) -> str | None:
-        return None if self.is_ready() else "the trainer is starting"
+        backup = self._host.budget_backup
+        if self._loop.now < self._ready_at:
+            return "the trainer is starting"
+        if self._spent_settings == backup.manifest.training.privacy:
+            return "the privacy budget is spent"
+        return backup.get_refusal()
 
     def prepare_visit(self, manifest: Manifest, data_position: int) -> None:
         """The simulated trainer has no batches to prepare."""
@@ -70,13 +84,74 @@ class SimulatedTrainer:
         weights: Weights,
         step: int,
         data_position: int,
-        callback: Callable[[TrainedUpdate | ParallaxError], None],
+        callback: VisitCallback,
         report_deltas: DeltasCallback | None = None,
         age: int = 0,
     ) -> None:
         if self._machine.crashes_on_token:
             self._host.crash(self._random.uniform(0.1, 1.5))
-        self._visit_id += 1
+        self._visit_id = visit_id = self._visit_id + 1
+        if self._private_visit is not None:
+            self._private_visit.is_running = False
+        host, settings = self._host, manifest.training.privacy
+        run_passes = partial(self._run_passes, manifest, weights, data_position)
+        unreleased: list[Mechanism] = []
+
+        def record_release() -> None:
+            if unreleased:
+                self._simulation.budgets.record_release(host, unreleased.pop(), settings)
+
+        def release_deltas(update: Update, ready_count: int) -> None:
+            if report_deltas is not None:
+                record_release()
+                report_deltas(update, ready_count)
+
+        def release_result(result: TrainedUpdate | ParallaxError) -> None:
+            if not isinstance(result, ParallaxError):
+                record_release()
+            callback(result)
+
+        def start_private_visit() -> None:
+            if visit_id != self._visit_id:
+                return
+            try:
+                unreleased.append(self._charge_visit(settings, data_position))
+            except ParallaxError as error:
+                host.call_later(0, partial(callback, error))
+                return
+            visit = PrivateVisit(host.budget_backup, release_result, release_deltas)
+            self._private_visit = visit
+            host.budget_backup.request_exchange()
+            run_passes(visit.finish_visit, visit.report_deltas)
+
+        if settings.enabled:
+            host.budget_backup.call_when_verified(start_private_visit)
+        else:
+            run_passes(callback, report_deltas)
+
+    def _charge_visit(self, settings: PrivacySettings, data_position: int) -> Mechanism:
+        budget = self._host.budget
+        if refusal := self._host.budget_backup.get_refusal():
+            raise WorkerError(refusal)
+        visit_count = budget.verify_history(data_position)
+        try:
+            spent = budget.get_spent_cost("training", settings)
+            allowance = compute_step_allowance(settings, spent, 1, visit_count)
+            mechanism = create_mechanism("training", settings, allowance)
+            budget.charge_release(mechanism, settings, data_position + 1)
+        except PrivacyBudgetError:
+            self._spent_settings = settings
+            raise
+        return mechanism
+
+    def _run_passes(
+        self,
+        manifest: Manifest,
+        weights: Weights,
+        data_position: int,
+        callback: VisitCallback,
+        report_deltas: DeltasCallback | None,
+    ) -> None:
         visit_id, is_hung = self._visit_id, self._machine.is_trainer_hung
         deadline_s, planned_count = (
             manifest.walk.visit_deadline_s,

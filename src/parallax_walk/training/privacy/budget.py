@@ -1,5 +1,6 @@
 """A site's lifetime privacy budget. This module does not import torch."""
 
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -8,10 +9,9 @@ from msgspec.structs import replace
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.protocol.records import compute_hash
-from parallax_walk.protocol.spending import Account
+from parallax_walk.protocol.reservations import UnknownCause
 from parallax_walk.protocol.versions import Measurement
 from parallax_walk.storage.continuity import KERNEL_BOOT_ID_PATH, get_runtime_directory
 from parallax_walk.storage.files import write_file
@@ -20,6 +20,7 @@ from parallax_walk.training.contribution import BudgetStatus
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.history import (
     UNBOUNDED_COST,
+    BoundKey,
     Declaration,
     DeclarationState,
     ExampleShare,
@@ -33,6 +34,24 @@ STATE_COPY_NAME = "privacy-budget-copy"
 # A declaration's marker file has the kernel's boot id, and then this if `restore-marker` existed.
 # Otherwise its deletion cannot reveal an image, so the mount's identity follows instead.
 _RESTORE_MARKER_FLAG = b"has_restore_marker"
+_DECLARE_COMMAND = "`parallax site declare-budget`"
+# Why the spending in the budget file is unknown, and the remedy.
+_CAUSE_MESSAGES = {
+    UnknownCause.MISSING_TABLES: (
+        "{} may lack releases after a reboot, and too few members have answered since the "
+        "consortium was recovered or upgraded",
+        f"start the absent members, have them removed, or run {_DECLARE_COMMAND}",
+    ),
+    UnknownCause.LOSSY_RECOVERY: (
+        "{} is new or restored, and the consortium was recovered since, with a possible loss",
+        f"run {_DECLARE_COMMAND}, with 0 if it has never trained or reported",
+    ),
+    UnknownCause.UNRECORDED_PERIOD: (
+        "a release before 0.5.0 did not record whether {} was restored",
+        f"run {_DECLARE_COMMAND} once, with 0 if this site has never lost or restored its "
+        "budget files",
+    ),
+}
 
 
 class PrivacyBudget:
@@ -59,16 +78,18 @@ class PrivacyBudget:
 
     def share_spending(self, history: History, settings: PrivacySettings) -> None:
         """Record `history` in the notes directory. Call it within `files.edit_history`."""
-        if settings.enabled or history.charges:
+        if settings.enabled or history.charges or history.bounds:
             accountant = create_filter(settings.epsilon, settings.delta)
-            is_known = self._describe_missing_steps(history) is None
+            is_known = self._describe_unknown_spending(history) is None
             self.shared.publish_costs(history, accountant, is_known)
 
-    def read_status(self, settings: PrivacySettings, assumes_restore: bool = False) -> BudgetStatus:
+    def read_status(
+        self, settings: PrivacySettings, has_unrecorded_period: bool = False
+    ) -> BudgetStatus:
         """Unlike the other methods, this one creates no file and waits for no lock."""
         history = self.files.read_history()
-        if assumes_restore:
-            history.assume_restore()
+        if has_unrecorded_period:
+            history.unverified_run = history.start_run(time.time()), UnknownCause.UNRECORDED_PERIOD
         status = self.describe_history(history, settings)
         if status.error:
             # The files' shares are too low, and an operator might declare them.
@@ -81,19 +102,16 @@ class PrivacyBudget:
 
     def describe_history(self, history: History, settings: PrivacySettings) -> BudgetStatus:
         """After a restore, the shares are lower bounds, and the status has an error."""
-        error = self._describe_missing_steps(history)
-        if history.missing_step_count:
-            return BudgetStatus(None, None, None, settings.epsilon, error)
         accountant = create_filter(settings.epsilon, settings.delta)
         others = self.shared.read_others(history, accountant)
         training, held_out = (others.add_history(history, split, accountant) for split in SPLITS)
-        filter_costs = others.list_filter_costs(history, "training", accountant)
+        selected, cost = others.select_filter(history, "training", accountant)
         return BudgetStatus(
             training / accountant.limit,
             held_out / accountant.limit,
-            max(selected.convert_to_epsilon(cost) for selected, cost in filter_costs),
+            selected.convert_to_epsilon(cost),
             settings.epsilon,
-            error or others.error,
+            self._describe_unknown_spending(history) or others.error,
             others.costs["training"] / accountant.limit,
             others.budget_files,
         )
@@ -144,14 +162,9 @@ class PrivacyBudget:
         return share if is_within_limit else share._replace(notes_key=b"")
 
     def verify_history(self, data_position: int) -> int:
-        """Return the number of committed private visits, given the token's `data_position`.
-
-        Raises PrivacyBudgetError if the token counts steps of this site that no file has. Their
-        settings and the releases that were never committed are then unknown too.
-        """
+        """Return the number of committed private visits, given the token's `data_position`."""
         with self.files.edit_history() as history:
             history.token_position = max(history.token_position, data_position)
-        self._check_complete(history)
         return history.committed_visit_count
 
     def declare_spending(
@@ -160,30 +173,27 @@ class PrivacyBudget:
         settings: PrivacySettings,
         has_restore_marker: bool = False,
     ) -> None:
-        """Raise each split's spent share to that in `shares`, which accounts for missing steps.
+        """Raise each split's spent share to that in `shares`, which covers lost releases.
 
         A share of 1 means that no bound is known, so it holds under every limit.
         """
         accountant = create_filter(settings.epsilon, settings.delta)
         with self.files.edit_history() as history:
-            if history.has_pending_declaration and not self._is_declaration_valid(
+            is_valid = history.has_pending_declaration and self._is_declaration_valid(
                 history, settings
-            ):
+            )
+            if not is_valid:
                 history.declaration = Declaration()
-            # At the upgrade, shares of 0 state that the files are intact, so they waive no steps.
-            are_files_intact = not (any(shares.values()) or history.restored_run_id)
-            are_files_intact &= history.has_unverified_upgrade(has_legacy_state=False)
             shares = self.shared.apply_declaration(history, accountant, shares)
-            run_id = history.start_run()
+            run_id = history.start_run(time.time())
             declarations = {
-                (run_id, Account(accountant.order, split)): (
+                BoundKey(run_id, split, accountant.order): (
                     UNBOUNDED_COST if share >= 1 else share * accountant.limit
                 )
                 for split, share in shares.items()
                 if share >= 1
                 or share * accountant.limit > history.compute_cost(split, accountant)
-                or {item for item, _ in history.list_filter_costs(split, accountant)}
-                != {accountant}
+                or history.select_filter(split, accountant)[0] != accountant
             }
             flag = _RESTORE_MARKER_FLAG if has_restore_marker else self._read_mount_key()
             write_file(self._marker_path, KERNEL_BOOT_ID_PATH.read_bytes() + flag)
@@ -193,14 +203,8 @@ class PrivacyBudget:
                 float(settings.epsilon),
                 settings.delta,
                 self._marker_path.stat().st_ctime_ns,
-                tuple((history.declared_costs | declarations).items()),
+                (*history.declaration.bounds, *declarations.items()),
             )
-            history.declared_run_id = run_id
-            if history.missing_step_count:
-                history.advance_position(history.token_position)
-            elif not are_files_intact:
-                # The node has not seen the token since the loss.
-                history.waiver_count = history.expired_waiver_count + 1
 
     def check_declaration(
         self, history: History, settings: PrivacySettings, is_restored: bool
@@ -225,7 +229,6 @@ class PrivacyBudget:
     def _add_charge(
         self, history: History, mechanism: Mechanism, settings: PrivacySettings
     ) -> float:
-        self._check_complete(history)
         accountant = create_filter(settings.epsilon, settings.delta)
         # The checksum covers the types, and the file's columns hold floats.
         split, noise_multiplier, sample_rate = mechanism
@@ -253,40 +256,29 @@ class PrivacyBudget:
             and path.stat().st_ctime_ns == declaration.marker_time_ns
         )
 
-    def _check_complete(self, history: History) -> None:
-        if message := self._describe_missing_steps(history):
-            raise PrivacyBudgetError(message)
-
-    def _describe_missing_steps(self, history: History) -> str | None:
-        if history.has_rejected_declaration:
-            return (
-                "the spent privacy budget is unknown: its declaration, for epsilon "
-                f"{history.declaration.epsilon:g} and delta {history.declaration.delta:g}, "
-                "predates a restore or the current limit, so the site neither trains nor reports; "
-                "run `parallax site declare-budget` again"
+    def _describe_unknown_spending(self, history: History) -> str | None:
+        declaration = history.declaration
+        if history.has_pending_declaration:
+            return None
+        if declaration.state is DeclarationState.REJECTED:
+            cause = (
+                f"its declaration, for epsilon {declaration.epsilon:g} and delta "
+                f"{declaration.delta:g}, predates a restore or the current limit"
             )
-        if history.is_restore_assumed and not history.missing_step_count:
-            return (
-                "the spent privacy budget is unknown: a release before 0.5.0 did not record "
-                f"whether {self.path} was restored, so the site "
-                "neither trains nor reports; run `parallax site declare-budget` once, with 0 if "
-                "this site has never lost or restored its budget files"
-            )
-        if history.needs_all_replies and not history.is_restore_assumed:
-            cause = "reboot and a recovery"
-            if history.is_restored:
-                cause = "restore or with a new state directory"
-            return (
-                f"the spent privacy budget is unknown: {self.path} may lack releases after a "
-                f"{cause}, so the site neither trains nor reports"
-            )
-        if not history.missing_step_count:
+            remedy = f"run {_DECLARE_COMMAND} again"
+        elif history.is_incomplete:
+            cause = "{} and its copies lack some of this site's committed steps"
+            remedy = f"run {_DECLARE_COMMAND} with shares that include them"
+        elif history.unknown_cause:
+            cause, remedy = _CAUSE_MESSAGES[history.unknown_cause]
+        elif history.is_restored:
+            cause = "{} may lack releases after a restore or with a new state directory"
+            remedy = "it continues once it has read its reservation from the other sites"
+        else:
             return None
         return (
-            f"the spent privacy budget is unknown: {self.path} and its copies lack "
-            f"{history.missing_step_count} of this site's {history.token_position} committed "
-            "steps, so the site neither trains nor reports; put back a newer budget file or run "
-            "`parallax site declare-budget`"
+            f"the spent privacy budget is unknown: {cause.format(self.path)}, so the site neither "
+            f"trains nor reports; {remedy}"
         )
 
 

@@ -10,61 +10,30 @@ import msgspec
 from msgspec.structs import replace
 
 from parallax_walk.errors import CorruptDataError, StorageError
+from parallax_walk.migrations.budget_files import decode_old_copy, read_old_database
 from parallax_walk.protocol.records import compute_hash
-from parallax_walk.protocol.spending import Account, Order, Spending, SplitName
 from parallax_walk.storage.files import write_file
-from parallax_walk.training.privacy.history import History, Mechanism
+from parallax_walk.training.privacy.history import History
 
-BUDGET_FORMAT_VERSION = 3
+BUDGET_FORMAT_VERSION = 4
 _MIGRATION_STATEMENTS = (
     *(
         f"DROP TABLE IF EXISTS {name}"
-        for name in ("charges", "declarations", "progress", "counters")
+        for name in ("charges", "declarations", "progress", "counters", "history")
     ),
     "CREATE TABLE charges (split TEXT, noise_multiplier REAL, sample_rate REAL, "
     "release_count INTEGER, run_id INTEGER)",
+    # `History.bounds`.
     "CREATE TABLE declarations (split TEXT, renyi_order INTEGER, cost REAL, run_id INTEGER)",
     # One row: the other fields of the history, and the checksum of all of it.
     "CREATE TABLE history (fields BLOB, checksum BLOB)",
     f"PRAGMA user_version = {BUDGET_FORMAT_VERSION}",
 )
 # A copy is this prefix, a checksum and the history.
-_COPY_PREFIX, _CHECKSUM_SIZE = b"parallax-budget-3\n", 8
+_COPY_PREFIX, _CHECKSUM_SIZE = b"parallax-budget-4\n", 8
 # The holder of the lock makes about ten calls of fsync, each of which can take seconds.
 _LOCK_TIMEOUT_S = 30.0
 _DECODE_ERRORS = (CorruptDataError, msgspec.MsgspecError, LookupError, TypeError, ValueError)
-
-
-class _Format2History(msgspec.Struct, forbid_unknown_fields=True):
-    """The contents of formats 1 and 2, which have no runs and no checksum."""
-
-    charges: dict[Mechanism, int]
-    declarations: dict[tuple[SplitName, Order], float]
-    data_position: int
-    token_position: int = 0
-    waiver_count: int = 0
-    expired_waiver_count: int = 0
-
-    def convert_to_history(self) -> History:
-        declarations = {
-            (0, Account(order, split)): cost for (split, order), cost in self.declarations.items()
-        }
-        release_count = sum(count for key, count in self.charges.items() if key.split == "training")
-        # Both numbers are upper bounds of the private visits.
-        visit_count = min(release_count, self.data_position)
-        spending = Spending(self.data_position, declarations=declarations, visit_count=visit_count)
-        if not spending.is_valid or not all(
-            1e-3 < noise < 1e9 and 0 < rate <= 1 and count > 0
-            for (_, noise, rate), count in self.charges.items()
-        ):
-            raise CorruptDataError("a charge or a declaration has a number outside its range")
-        return History(
-            {(0, mechanism): count for mechanism, count in self.charges.items()},
-            spending,
-            self.token_position,
-            self.waiver_count,
-            self.expired_waiver_count,
-        )
 
 
 class HistoryFiles:
@@ -117,6 +86,9 @@ class HistoryFiles:
                     history = History()
                     for copy in (stored, *copies.values()):
                         history.merge_copy(copy)
+                    if history != stored:
+                        # A copy that appears late may have the charges that a bound stood for.
+                        history.add_bounds({})
                     yield history
                     data = msgspec.msgpack.encode(history)
                     checksum = _compute_checksum(data)
@@ -159,7 +131,7 @@ def read_copy(path: Path) -> History:
     with contextlib.suppress(FileNotFoundError, *_DECODE_ERRORS):
         data = path.read_bytes()
         if not data.startswith(_COPY_PREFIX):
-            return msgspec.msgpack.decode(data, type=_Format2History).convert_to_history()
+            return decode_old_copy(data)
         data = data.removeprefix(_COPY_PREFIX)
         if data[:_CHECKSUM_SIZE] == _compute_checksum(data[_CHECKSUM_SIZE:]):
             return msgspec.msgpack.decode(data[_CHECKSUM_SIZE:], type=History)
@@ -188,22 +160,14 @@ def _read_format_version(database: sqlite3.Connection) -> int:
 def _read_database(database: sqlite3.Connection) -> History:
     format_version = _read_format_version(database)
 
-    def select_rows(table: str, first_format_version: int = 1) -> list[Any]:
-        query = f"SELECT * FROM {table} ORDER BY rowid"
-        return database.execute(query).fetchall() if format_version >= first_format_version else []
+    def select_rows(table: str) -> list[Any]:
+        return database.execute(f"SELECT * FROM {table} ORDER BY rowid").fetchall()
 
     try:
-        charges, declarations = select_rows("charges"), select_rows("declarations", 2)
-        if format_version == BUDGET_FORMAT_VERSION:
-            [(fields, checksum)] = select_rows("history")
-            return _decode_rows(charges, declarations, fields, checksum)
-        values = dict(
-            select_rows("counters", 2),
-            charges={tuple(key): count for *key, count in charges},
-            declarations={tuple(key): cost for *key, cost in declarations},
-            data_position=max((position for [position] in select_rows("progress")), default=0),
-        )
-        return msgspec.convert(values, _Format2History).convert_to_history()
+        if format_version < BUDGET_FORMAT_VERSION:
+            return read_old_database(format_version, select_rows) if format_version else History()
+        [(fields, checksum)] = select_rows("history")
+        return _decode_rows(select_rows("charges"), select_rows("declarations"), fields, checksum)
     except _DECODE_ERRORS as error:
         raise sqlite3.DatabaseError(
             f"the budget file is corrupt ({error}); move it away, and the node rebuilds it"
@@ -216,9 +180,7 @@ def _decode_rows(
     # The checksum covers only the fields that the writer had, so they are decoded without a type.
     values = msgspec.msgpack.decode(fields)
     values["charges"] = {(run_id, tuple(key)): count for *key, count, run_id in charges}
-    values["spending"][Spending.__struct_fields__.index("declarations")] = {
-        (run_id, (order, split)): cost for split, order, cost, run_id in declarations
-    }
+    values["bounds"] = {(run_id, *key): cost for *key, cost, run_id in declarations}
     data = msgspec.msgpack.encode(values)
     if _compute_checksum(data) != checksum:
         raise CorruptDataError("its checksum does not match")
@@ -229,12 +191,11 @@ def _write_database(database: sqlite3.Connection, history: History, checksum: by
     if _read_format_version(database) < BUDGET_FORMAT_VERSION:
         for statement in _MIGRATION_STATEMENTS:
             database.execute(statement)
-    fields = replace(history, charges={}, spending=replace(history.spending, declarations={}))
+    fields = replace(history, charges={}, bounds={})
     tables: dict[str, list[tuple[object, ...]]] = {
         "charges": [(*key, count, run_id) for (run_id, key), count in history.charges.items()],
         "declarations": [
-            (split, order, cost, run_id)
-            for (run_id, (order, split)), cost in history.spending.declarations.items()
+            (split, order, cost, run_id) for (run_id, split, order), cost in history.bounds.items()
         ],
         "history": [(msgspec.msgpack.encode(fields), checksum)],
     }

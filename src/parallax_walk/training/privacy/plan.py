@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from parallax_walk.config.model import TrainingSettings
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.training.contribution import Contribution
 from parallax_walk.training.privacy.accountant import (
@@ -72,9 +73,7 @@ def plan_step(
     accountant = create_filter(privacy.epsilon, privacy.delta)
     public_count = get_public_count(unit_count)
     step_count = settings.get_planned_step_count(public_count)
-    allowance = _compute_step_allowance(
-        settings, accountant, spent, step_count, committed_visit_count
-    )
+    allowance = compute_step_allowance(privacy, spent, step_count, committed_visit_count)
     batch_size = min(privacy.expected_batch_size, max(1.0, max_batch_size))
     max_rate = min(privacy.max_sample_rate, batch_size / public_count)
     min_noise = privacy.noise_multiplier or 0.0
@@ -143,18 +142,15 @@ def _get_log_horizon(planned_visit_count: int) -> float:
     return math.log1p(charged_count / _SPENDING_OFFSET)
 
 
-def _compute_step_allowance(
-    settings: TrainingSettings,
-    accountant: RenyiFilter,
-    spent: float,
-    steps_per_visit: int,
-    committed_visit_count: float,
+def compute_step_allowance(
+    privacy: PrivacySettings, spent: float, steps_per_visit: int, committed_visit_count: float
 ) -> float:
     """The allowance follows from `spent`, so what a visit leaves is used later.
 
     If other charges have put `spent` ahead of the visits, the remaining visits share what is left.
     """
-    planned_count, share = settings.privacy.planned_visit_count, spent / accountant.limit
+    accountant = create_filter(privacy.epsilon, privacy.delta)
+    planned_count, share = privacy.planned_visit_count, spent / accountant.limit
     visit_count = _SPENDING_OFFSET * math.expm1(min(1.0, share) * _get_log_horizon(planned_count))
     increment = get_spent_share(planned_count, visit_count + 1 / steps_per_visit) - share
     if committed_visit_count < planned_count and 1 - share > _MIN_REMAINING_SHARE:
