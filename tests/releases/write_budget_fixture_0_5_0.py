@@ -13,11 +13,11 @@ import tempfile
 from pathlib import Path
 
 import msgspec
+from parallax_walk.protocol.spending import Spending
 
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
 from parallax_walk.protocol.rejoin import Continuity
-from parallax_walk.protocol.spending import Spending
 from parallax_walk.storage.layout import RestoreEvidence
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 
