@@ -10,12 +10,13 @@ from msgspec.structs import replace
 
 from parallax_walk.engine import messages
 from parallax_walk.engine.consensus.writer import MAX_UNWRITTEN_ROW_COUNT
+from parallax_walk.engine.reservations.messages import ProvisionalGuarantee, TableRequest
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
 from parallax_walk.overlay.router import Envelope
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.messages import ForkProof, Message
 from parallax_walk.protocol.records import LedgerRow
-from parallax_walk.protocol.spending import Account, RunCost, Spending
+from parallax_walk.protocol.reservations import Guarantee
 from parallax_walk.status import PauseCause
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.liveness import check_liveness
@@ -74,9 +75,8 @@ class FuzzedNetwork:
         row = LedgerRow(engine.replica.anchor, engine.replica.committed.certificate)
         engine.context.network.send(1, ForkProof(Fork(row, row)))
         engine.context.network.send(1, messages.AncestryRequest(1))
-        costs, runs = {(1, Account(4, "training")): 0.5}, {(1, "training"): RunCost(1, {4: 0.5})}
-        engine.spendings.announce_spending(Spending(1, costs, runs))
-        engine.spending_quorum.request_replies()
+        engine.context.network.send(1, ProvisionalGuarantee(Guarantee(True, 8.0, 1e-7)))
+        engine.context.network.send(1, TableRequest(0, 0, [0], None, frozenset()))
         simulation.loop.run_for(5)
 
     def choose_frame(self, message_type):

@@ -4,9 +4,7 @@ import pytest
 
 from parallax_walk.engine.messages import Propose
 from parallax_walk.protocol.rejoin import MAX_FORMER_ID_COUNT
-from parallax_walk.protocol.spending import Account, Spending
 from parallax_walk.status import PauseCause
-from parallax_walk.storage.layout import get_spending_key
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.links import MessageFaults
 from tests.simulator.scripted import RESTORE_METHODS, ScriptedSimulation
@@ -294,25 +292,3 @@ def test_blackout_before_the_first_write_of_a_site_that_has_not_rejoined_is_no_r
     simulation.cut_power(simulation.sites)
     simulation.start_sites(simulation.sites)
     simulation.expect_resumption()
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_cost_of_a_saved_update_is_on_the_disks_of_its_receiver_and_voters(seed):
-    simulation = ScriptedSimulation(16, seed, link_offsets=(1, 2))
-    spending = Spending(1, {(1, Account(4, "training")): 0.5})
-    saved, author = simulation.checker.saved, simulation.get_route()[2]
-
-    def announce_cost(now, site, event, fields):
-        if (site, event) == (author, "visit_started"):
-            simulation.hosts[author].engine.spendings.announce_spending(spending)
-
-    # Only the author's neighbors get the flooded cost, as if a blackout had stopped the flood.
-    for site in simulation.list_others([author]):
-        simulation.hosts[site].engine.spendings.send_changes = lambda: None
-    simulation.listeners.append(announce_cost)
-    while (record := next(reversed(saved.values()))).author != author:
-        simulation.loop.run_for(0.001)
-    certificate = simulation.hosts[record.next_holder.site].engine.replica.committed.certificate
-    simulation.cut_power(simulation.sites)
-    for site in (record.next_holder.site, *(vote.site for vote in certificate.votes)):
-        assert simulation.machines[site].disk.read_value(get_spending_key(author)), f"site {site}"

@@ -10,6 +10,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import is_legacy_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError
+from parallax_walk.migrations.spending import may_have_unrecorded_period
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.storage.layout import has_legacy_state
 from parallax_walk.storage.ledger_reader import is_legacy_directory, read_value
@@ -48,8 +49,11 @@ def check_budget_files(config: NodeConfig, manifest: Manifest) -> BudgetStatus:
     if budget.path.exists() and not os.access(budget.path, os.W_OK):
         raise ConfigurationError(f"{budget.path} is not writable")
     # The node records the need for a declaration only at its first start after the upgrade.
-    assumes_restore = budget.files.read_history().has_unverified_upgrade(_has_legacy_state(config))
-    return budget.read_status(manifest.training.privacy, assumes_restore)
+    is_lost = not Path(config.state_directory, DATABASE_NAME).exists()
+    is_legacy = may_have_unrecorded_period(manifest, config.site_id, is_lost)
+    history = budget.files.read_history()
+    has_unrecorded_period = history.has_unrecorded_period(is_legacy or _has_legacy_state(config))
+    return budget.read_status(manifest.training.privacy, has_unrecorded_period)
 
 
 def _has_legacy_state(config: NodeConfig) -> bool:

@@ -45,6 +45,8 @@ class Context:
         self.has_early_visit = False
         # Set while this site holds manifests of two histories. It then neither votes nor serves.
         self.manifest_conflict: str | None = None
+        # The newest batch of reservations that a record may name, followed by its ancestors.
+        self.announced_batch_ids: tuple[int, ...] = ()
         self._last_id = host.boot_id
 
     def set_manifest(self, manifest: Manifest) -> None:

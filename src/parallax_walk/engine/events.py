@@ -67,6 +67,14 @@ class StorageFailed(WarningEvent, frozen=True):
     cause: str
 
 
+class PrivacySpendingRestored(WarningEvent, frozen=True):
+    """The site's reservation showed a cost that its budget files lacked."""
+
+
+class PrivacyBudgetFailed(WarningEvent, frozen=True):
+    error: str
+
+
 class LedgerUnreadable(WarningEvent, frozen=True):
     cause: str
 

@@ -10,7 +10,6 @@ from parallax_walk.engine.messages import NeighborStatus
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.routing.network import CONTROL_SIZE
-from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol.forks import is_conflict, is_first_history, is_root
 from parallax_walk.protocol.inputs import CatchUp, LearnChain, LearnWitnessed
@@ -32,14 +31,12 @@ class Gossip:
         neighbors: Neighbors,
         link_state: LinkState,
         manifests: ManifestKeeper,
-        spendings: SpendingTable,
     ) -> None:
         self._context = context
         self._replica = replica
         self._neighbors = neighbors
         self._link_state = link_state
         self._manifests = manifests
-        self._spendings = spendings
         self._sent_at = self._checked_at = self._learned_at = float("-inf")
         self._lacked_majority_at = float("-inf")
         self._sent_urgent_state: object = None
@@ -57,7 +54,6 @@ class Gossip:
             self._context.get_time(),
             witnessed=None if replica.state.witnessed == replica.anchor else replica.witnessed,
         )
-        self._spendings.send_changes()
         for neighbor in neighbors:
             echo_time = self._context.congestion.get_echo_time(neighbor, status.sent_at)
             self._context.network.send_to_neighbors(

@@ -117,8 +117,7 @@ class Host(Protocol):
     @property
     def evaluator(self) -> Evaluator: ...
 
-    def send_frame(self, neighbor: int, frame: bytes, priority: int, is_droppable: bool) -> None:
-        """A control frame without `is_droppable` is lost only if the link fails."""
+    def send_frame(self, neighbor: int, frame: bytes, priority: int) -> None: ...
 
     def run_compute(
         self, function: Callable[[], T], callback: Callable[[T | ParallaxError], None]

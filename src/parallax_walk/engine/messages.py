@@ -3,13 +3,13 @@
 import msgspec
 
 from parallax_walk.config.manifest import ManifestIdentifier
+from parallax_walk.engine.reservations.messages import ReservationMessage
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.overlay.router import Branch
 from parallax_walk.overlay.topology import Advertisement
-from parallax_walk.protocol.chain import Chain, Proposal, TermId
+from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.messages import MemberReply, MemberRequest, Message, ProtocolMessage
 from parallax_walk.protocol.records import Ballot, LedgerRow, Rank, Record
-from parallax_walk.protocol.spending import Spending
 from parallax_walk.protocol.versions import EvaluationReport, Version
 from parallax_walk.status import PauseCause
 
@@ -50,8 +50,6 @@ class Propose(Message, frozen=True, tag=4):
     proposal: Proposal
     is_repeat: bool
     diff_end: DiffEnd | None = None
-    # The author's newest cost, because an update can be saved before a flooded cost arrives.
-    spending: Spending | None = None
 
 
 class VisitReady(Message, frozen=True, tag=30):
@@ -178,32 +176,6 @@ class EvaluationReports(Message, frozen=True, tag=51):
     reports: list[EvaluationReport]
 
 
-class Spendings(Message, frozen=True, tag=52):
-    """The privacy spending of some sites, as far as the sender knows it."""
-
-    spendings: dict[int, Spending]
-
-
-class SpendingRequest(Message, frozen=True, tag=57):
-    """Asks for the sender's spending, once that is on the receiver's disk."""
-
-    boot_id: int
-    request_id: int
-    # The sender's newest run.
-    spending: Spending
-
-
-class SpendingReply(Message, frozen=True, tag=58):
-    # Both ids are those of the request.
-    boot_id: int
-    request_id: int
-    spending: Spending
-    # None while the sender may not vote.
-    voter_id: int | None
-    # The generation and the term that follow the sender's last accepted record.
-    open_term: TermId
-
-
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     ProtocolMessage
     | Advertisements
@@ -222,9 +194,7 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | LedgerRows
     | VersionList
     | EvaluationReports
-    | Spendings
-    | SpendingRequest
-    | SpendingReply
+    | ReservationMessage
     | PauseNotice
     | TreeRequest
     | TreeReply

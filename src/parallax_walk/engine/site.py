@@ -18,7 +18,6 @@ from parallax_walk.engine.consensus.recovery import RecoveryPlanner
 from parallax_walk.engine.consensus.regenerator import Regenerator
 from parallax_walk.engine.consensus.replacer import Replacer
 from parallax_walk.engine.consensus.replica import Replica
-from parallax_walk.engine.consensus.spending_quorum import SpendingQuorum
 from parallax_walk.engine.consensus.surveys import Surveys
 from parallax_walk.engine.consensus.vote_delay import list_slow_required_sites
 from parallax_walk.engine.consensus.watchdog import Watchdog
@@ -31,9 +30,9 @@ from parallax_walk.engine.host import Host
 from parallax_walk.engine.ledger.sync import LedgerSync
 from parallax_walk.engine.manifests import ManifestKeeper, load_newest_manifest
 from parallax_walk.engine.messages import Propose
+from parallax_walk.engine.reservations.client import Reservations
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
-from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.engine.suspensions import MAX_EXCLUSION_S, MIN_TICK_DELAY_S
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.versions.reads import Reads
@@ -80,15 +79,12 @@ class SiteEngine:
         self.recovery_planner = RecoveryPlanner(
             context, replica, self._surveys, self.publisher.archive
         )
-        self.spendings = spendings = SpendingTable(context, replica.writer, neighbors)
-        self.spending_quorum = SpendingQuorum(context, replica, spendings)
-        self._link_state = link_state = LinkState(
-            context, neighbors, spendings, replica.anchor.rank
-        )
-        self._gossip = Gossip(context, replica, neighbors, link_state, self.manifests, spendings)
+        self.reservations = reservations = Reservations(context, replica, neighbors)
+        self._link_state = link_state = LinkState(context, neighbors, replica.anchor.rank)
+        self._gossip = Gossip(context, replica, neighbors, link_state, self.manifests)
         self._ledger_sync = LedgerSync(context, witnessed, neighbors, replica.report_fork)
         sender = HandoffSender(context, replica)
-        self._proposer = proposer = Proposer(context, replica, sender, spendings)
+        self._proposer = proposer = Proposer(context, replica, sender)
         self._watchdog = watchdog = Watchdog(context, replica, weights)
         self._regenerator = Regenerator(
             context, replica, weights, watchdog, proposer, self._surveys, notices
@@ -96,7 +92,14 @@ class SiteEngine:
         self._receiver = receiver = ReceiverRole(context, replica, weights)
         self._lookahead = Lookahead(context, replica, weights, self.publisher, proposer.sender)
         self._holder = HolderRole(
-            context, replica, weights, proposer, receiver, self.publisher, self._lookahead
+            context,
+            replica,
+            weights,
+            proposer,
+            receiver,
+            self.publisher,
+            self._lookahead,
+            reservations,
         )
         context.network.subscribe(Propose, self._receive_proposal)
 
@@ -157,7 +160,6 @@ class SiteEngine:
             self.neighbors.statuses.pop(neighbor, None)
         self._link_state.advertise(neighbors=tuple(self.neighbors.list_live()))
         if is_up:
-            self.spendings.send_table(neighbor)
             self._link_state.send_database(neighbor)
             self._gossip.send_status([neighbor])
             self.publisher.send_state_to_neighbor(neighbor)
@@ -196,7 +198,7 @@ class SiteEngine:
         self._replacer.poll()
         self.publisher.poll()
         self.weights.poll()
-        self.spending_quorum.poll()
+        self.reservations.poll()
         self._quorum_reads.poll()
         self.reads.poll()
         self._fork_checks.poll()

@@ -104,8 +104,8 @@ class AsyncioHost:
         self._compute_executor.shutdown(cancel_futures=True)
         self.disk.close()
 
-    def send_frame(self, neighbor: int, frame: bytes, priority: int, is_droppable: bool) -> None:
-        self.links.send(neighbor, frame, priority, is_droppable)
+    def send_frame(self, neighbor: int, frame: bytes, priority: int) -> None:
+        self.links.send(neighbor, frame, priority)
 
     def run_compute(
         self, function: Callable[[], T], callback: Callable[[T | ParallaxError], None]

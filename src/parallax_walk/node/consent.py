@@ -10,7 +10,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.protocol.spending import Guarantee
+from parallax_walk.protocol.reservations import Guarantee
 from parallax_walk.storage.files import write_file
 from parallax_walk.storage.ledger_reader import read_manifests
 from parallax_walk.storage.state_directory import DATABASE_NAME

@@ -164,13 +164,13 @@ class LinkLayer:
         for neighbor in self._neighbors.values():
             self._start_dialing(neighbor)
 
-    def send(self, neighbor: int, frame: bytes, priority: int, is_droppable: bool = True) -> None:
+    def send(self, neighbor: int, frame: bytes, priority: int) -> None:
         """Queue `frame`, or drop it if the link is down. Priority 0 is the most urgent."""
         state = self._neighbors.get(neighbor)
         if state is None or state.link is None:
             self._counters["frames_dropped_link_down"] += 1
         else:
-            self._scheduler.enqueue_frame(state.link.queue, frame, priority, is_droppable)
+            self._scheduler.enqueue_frame(state.link.queue, frame, priority)
 
     def update_manifest(self, manifest: Manifest) -> None:
         self.manifest = manifest

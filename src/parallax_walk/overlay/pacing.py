@@ -112,10 +112,7 @@ class Scheduler:
         self._timer: Timer | None = None
         self._timer_due_at = math.inf
 
-    def enqueue_frame(
-        self, queue: SendQueue, frame: bytes, priority: int, is_droppable: bool = True
-    ) -> None:
-        """A control frame without `is_droppable` is queued even beyond the size limit."""
+    def enqueue_frame(self, queue: SendQueue, frame: bytes, priority: int) -> None:
         size = len(frame) + _FRAME_OVERHEAD_SIZE
         if len(frame) > MAX_FRAME_SIZE or not 0 <= priority < PRIORITY_COUNT:
             self._counters["frames_dropped_invalid"] += 1
@@ -129,7 +126,7 @@ class Scheduler:
             self._write_fragment(queue, encode_fragment(priority, frame), self._get_time())
             return
         else:
-            has_capacity = not is_droppable or queue.control_size + size <= MAX_QUEUED_CONTROL_SIZE
+            has_capacity = queue.control_size + size <= MAX_QUEUED_CONTROL_SIZE
         if not has_capacity:
             self._counters["frames_dropped_queue_full"] += 1
             return

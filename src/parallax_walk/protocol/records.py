@@ -205,6 +205,8 @@ class Payload(Extensible, frozen=True):
     recovery: RecoveryDetails | None = None
     # The generation of the recovery that set the step offset, or of one before release 0.5.0.
     lossy_generation: int = 0
+    # The newest batch of privacy reservations. See `reservation_table`.
+    reservation_batch_id: int = 0
 
     def get_identity(self) -> Hashable:
         return Payload

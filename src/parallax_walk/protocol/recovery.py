@@ -135,6 +135,7 @@ def create_recovery_entry(
         point.parent.walk_state,
         generation=generation,
         lossy_generation=lossy_generation if loss is None else generation,
+        reservation_batch_id=parent.reservation_batch_id if loss is None else -step_offset,
         step=step,
         next_acceptors=acceptors,
         next_holder=None,

@@ -28,6 +28,7 @@ UPGRADE_REMOVED_COUNT_KEY = "upgrade_removed_count"
 LEGACY_STATE_KEY = "legacy_state"
 # A RestoreEvidence, or no bytes once the privacy budget files have recorded it.
 PENDING_RESTORE_KEY = "pending_restore"
+RESERVATIONS_KEY = "reservations"
 CONFLICTING_MANIFESTS_KEY = "rival_manifests"
 MANIFEST_HISTORY_PREFIX = "manifest/"
 # Up to release 0.2.0, the key of a manifest had no digest.
@@ -51,8 +52,8 @@ def get_manifest_key(serial: int, digest: bytes) -> str:
     return f"{MANIFEST_HISTORY_PREFIX}{serial:012d}-{digest.hex()}"
 
 
-def get_spending_key(site: int) -> str:
-    return f"spending/{site}"
+def get_reservation_key(index: int) -> str:
+    return f"{RESERVATIONS_KEY}/{index}"
 
 
 def decode_stored(value: bytes, value_type: type[T]) -> T:

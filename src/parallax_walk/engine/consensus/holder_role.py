@@ -10,6 +10,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Resign
+from parallax_walk.engine.reservations.client import Reservations
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.visits.lost_turn import LostTurnMonitor
@@ -44,6 +45,7 @@ class HolderRole:
         receiver: ReceiverRole,
         publisher: Publisher,
         lookahead: Lookahead,
+        reservations: Reservations,
     ) -> None:
         self._context = context
         self._replica = replica
@@ -52,6 +54,7 @@ class HolderRole:
         self._receiver = receiver
         self._publisher = publisher
         self._lookahead = lookahead
+        self._reservations = reservations
         self._clock = WalkClock(context)
         self._update_monitor = UndeliveredUpdateMonitor(context)
         self._turn_monitor = LostTurnMonitor(context)
@@ -104,6 +107,8 @@ class HolderRole:
             self._resign(turn, turn.failure)
         elif handoff := turn.create_handoff(replica.latest.chain):
             self._propose_child(turn, handoff)
+        elif self._reservations.is_record_due(turn.parent, now - turn.received_at):
+            self._name_reservation_batch(turn)
 
     def skip_visit(self) -> None:
         """Abandon a running visit and hand the token on."""
@@ -209,6 +214,22 @@ class HolderRole:
             record = handoff.entry.record
             add_diff = partial(self._weights.add_own_diff, turn.parent, record, update.diff)
             self._context.host.clock.call_later(OWN_DIFF_DELAY_S, add_diff)
+
+    def _name_reservation_batch(self, turn: Turn) -> None:
+        """Continue `turn` on a child of its parent that differs only in the batch."""
+        context, replica = self._context, self._replica
+        if not self._can_commit_soon():
+            return
+        walk_state, batch_id = (
+            replica.latest.chain.entries[-1].walk_state,
+            context.announced_batch_ids[0],
+        )
+        entry = holder.create_child(
+            turn.parent, Kind.MEMBERSHIP, context.site, walk_state, reservation_batch_id=batch_id
+        )
+        self._proposer.propose(ProposeChild(entry), turn.walk.route)
+        replica.apply_input(TakeToken(expects_save=False))
+        turn.parent = entry.record
 
     def _drop_token(self, turn: Turn, cause: str) -> None:
         self._turn = None

@@ -7,7 +7,6 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Propose
-from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.protocol.chain import Proposal
@@ -17,13 +16,10 @@ MAX_REPEAT_COUNT = 8
 
 
 class Proposer:
-    def __init__(
-        self, context: Context, replica: Replica, sender: HandoffSender, spendings: SpendingTable
-    ) -> None:
+    def __init__(self, context: Context, replica: Replica, sender: HandoffSender) -> None:
         self._context = context
         self._replica = replica
         self.sender = sender
-        self._spendings = spendings
         self._pending: Proposal | None = None
         self._sent_at = 0.0
         self._repeat_count = 0
@@ -44,7 +40,7 @@ class Proposer:
         proposal = self._replica.apply_input(event).proposal
         assert proposal is not None
         context, record = self._context, proposal.chain.tail
-        self.sender.send_proposal(self._create_message(proposal, is_repeat=False), route, update)
+        self.sender.send_proposal(Propose(proposal, is_repeat=False), route, update)
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0
         self._reachable = context.topology.get_view().reachable
         context.log_event(
@@ -64,9 +60,7 @@ class Proposer:
 
     def repeat_proposal(self, proposal: Proposal) -> None:
         destinations = _list_destinations(proposal)
-        self._context.network.multicast(
-            destinations, self._create_message(proposal, is_repeat=True)
-        )
+        self._context.network.multicast(destinations, Propose(proposal, is_repeat=True))
 
     def poll(self) -> None:
         if self._pending is None:
@@ -91,12 +85,6 @@ class Proposer:
         return overdue_s >= 0 and overdue_s >= get_vote_delay_s(
             self._context.topology, self._replica.anchor
         )
-
-    def _create_message(self, proposal: Proposal, is_repeat: bool) -> Propose:
-        if proposal.chain.tail.visit is None:
-            return Propose(proposal, is_repeat)
-        spending = self._spendings.get_own_spending().select_newest_run()
-        return Propose(proposal, is_repeat, spending=spending)
 
 
 def _list_destinations(proposal: Proposal) -> set[int]:

@@ -7,7 +7,6 @@ import msgspec
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Advertisements
 from parallax_walk.engine.routing.neighbors import Neighbors
-from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.overlay.topology import Advertisement
 from parallax_walk.protocol.records import Rank
 from parallax_walk.walk.state import MAX_SITE_COUNT
@@ -28,13 +27,11 @@ class LinkState:
         self,
         context: Context,
         neighbors: Neighbors,
-        spendings: SpendingTable,
         boot_rank: Rank,
     ) -> None:
         self._context = context
         self._topology = context.topology
         self._neighbors = neighbors
-        self._spendings = spendings
         self._own = Advertisement(context.site, 1, context.holder.boot_id, 0, boot_rank)
         self._topology.merge(self._own)
         # The sites whose advertisements changed, each with the neighbor that sent the change.
@@ -51,7 +48,6 @@ class LinkState:
 
     def send_database(self, neighbor: int) -> None:
         self._differing_since.pop(neighbor, None)
-        self._spendings.send_changes()
         message = Advertisements(list(self._topology.advertisements.values()))
         self._context.network.send_to_neighbors([neighbor], message)
 
@@ -96,7 +92,6 @@ class LinkState:
         if not self._unsent:
             self._is_batch_open = False
             return
-        self._spendings.send_changes()
         unsent, self._unsent = self._unsent, {}
         known = self._topology.advertisements
         for neighbor in self._neighbors.list_live():

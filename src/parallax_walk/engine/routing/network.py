@@ -47,11 +47,7 @@ class Network:
         self._host = host
         self.site = site
         self.topology = Topology(site, create_static_view(manifest))
-        # Called before each frame that this site sends or relays. It may send frames itself.
-        self.before_send: Callable[[], None] = lambda: None
-        defer = partial(host.clock.call_later, 0)
-        self._router = Router(site, self._send_frame, defer)
-        self._lossless_router = Router(site, partial(self._send_frame, is_droppable=False), defer)
+        self._router = Router(site, self._send_frame, partial(host.clock.call_later, 0))
         self._handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         self._trees: dict[tuple[int, int | None], PathTree] = {}
         self._tree_edges: object = None
@@ -86,12 +82,6 @@ class Network:
         for neighbor in neighbors:
             branch = Branch(neighbor, priority, True, [])
             self._router.send(branch, payload, priority == CONTROL_PRIORITY)
-
-    def send_lossless_message(self, neighbors: Iterable[int], message: Message) -> None:
-        """No later frame of a connection arrives without `message`, even if its queue is full."""
-        payload = encode_message(message)
-        for neighbor in neighbors:
-            self._lossless_router.send(Branch(neighbor, CONTROL_PRIORITY, True, []), payload, True)
 
     def send(self, destination: int, message: Message) -> None:
         if destination == self.site:
@@ -216,11 +206,8 @@ class Network:
             self._queue_delay_s = queued_size / rate if is_congested else 0.0
         return self._queue_delay_s
 
-    def _send_frame(
-        self, neighbor: int, frame: bytes, priority: int, is_droppable: bool = True
-    ) -> None:
-        self.before_send()
-        self._host.send_frame(neighbor, frame, priority, is_droppable)
+    def _send_frame(self, neighbor: int, frame: bytes, priority: int) -> None:
+        self._host.send_frame(neighbor, frame, priority)
 
     def _deliver_payload(self, origin: int, payload: memoryview) -> None:
         if 0 <= origin < len(self.topology.static_view.edges):

@@ -29,6 +29,7 @@ class SimulatedDisk:
         self.values: dict[str, bytes] = {}
         self.rows: dict[int, LedgerRow] = {}
         self.blobs: dict[str, bytes] = {}
+        self.budget_file = b""
         self.ledger_end = 0
         # The values and blob names that survive a power loss.
         self.synced_values: dict[str, bytes] = {}

@@ -53,6 +53,7 @@ class SimulatedHost(Process):
             machine.signed_manifest,
             simulation.schedule.retained_version_count,
         )
+        self.budget, self.budget_backup = simulation.budgets.open_budget(self)
         self._set_permitted_neighbors(self.engine.context.manifest)
 
     def get_time(self) -> float:
@@ -64,7 +65,7 @@ class SimulatedHost(Process):
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay_s / self._machine.clock_rate, self, callback)
 
-    def send_frame(self, neighbor: int, frame: bytes, priority: int, is_droppable: bool) -> None:
+    def send_frame(self, neighbor: int, frame: bytes, priority: int) -> None:
         if self._machine.crash_point is not None:
             self._pass_crash_point("send")
         self._simulation.links.send_frame(self.site, neighbor, frame, priority)

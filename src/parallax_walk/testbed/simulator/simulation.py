@@ -15,6 +15,7 @@ from parallax_walk.config.model import ModelSpec, TensorSpec
 from parallax_walk.errors import ReadRefusedError
 from parallax_walk.protocol.records import Version, Voter, create_genesis_record
 from parallax_walk.testbed.scenario import Scenario
+from parallax_walk.testbed.simulator.budgets import SimulatedBudgets
 from parallax_walk.testbed.simulator.checker import Checker
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import EventLoop
@@ -46,6 +47,7 @@ class Simulation:
         )
         self.links = SimulatedLinks(self.loop, self.static_view, random)
         self.hosts = self.links.hosts
+        self.budgets = SimulatedBudgets(self)
         self.checker = Checker(self)
         self._reader_steps = [0] * schedule.scenario.readers.count
 

@@ -36,17 +36,17 @@ class OtherSpending(NamedTuple):
     # Why `costs` may be too low. Nothing may be released then.
     error: str | None = None
 
-    def list_filter_costs(
+    def select_filter(
         self, history: History, split: Split, accountant: RenyiFilter
-    ) -> list[tuple[RenyiFilter, float]]:
-        """Return `history.list_filter_costs`, with this spending added to each filter."""
-        filter_costs = history.list_filter_costs(split, accountant)
-        return [(selected, cost + self.costs[split]) for selected, cost in filter_costs]
+    ) -> tuple[RenyiFilter, float]:
+        """Return `history.select_filter`, with this spending added."""
+        selected, cost = history.select_filter(split, accountant)
+        return selected, cost + self.costs[split]
 
     def add_history(self, history: History, split: Split, accountant: RenyiFilter) -> float:
         """Return `history.compute_cost`, including this spending."""
-        filter_costs = self.list_filter_costs(history, split, accountant)
-        return max(cost * (accountant.limit / selected.limit) for selected, cost in filter_costs)
+        selected, cost = self.select_filter(history, split, accountant)
+        return cost * (accountant.limit / selected.limit)
 
 
 NO_OTHER_SPENDING = OtherSpending(dict.fromkeys(SPLITS, 0.0))
@@ -225,10 +225,8 @@ def _compute_bound(history: History, split: Split, accountant: RenyiFilter, orde
     """Return UNBOUNDED_COST in place of the limit, which `history` assumes for an unknown cost."""
     if order > accountant.order:
         accountant = accountant.convert_to_order(order)
-    return max(
-        cost if selected == accountant and cost < accountant.limit else UNBOUNDED_COST
-        for selected, cost in history.list_filter_costs(split, accountant)
-    )
+    selected, cost = history.select_filter(split, accountant)
+    return cost if selected == accountant and cost < accountant.limit else UNBOUNDED_COST
 
 
 def _get_bound(costs: dict[int, float], order: int) -> float:

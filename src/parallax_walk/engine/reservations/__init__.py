@@ -1,0 +1,1 @@
+"""Privacy reservations: requesting them, batching them, and storing those of all sites."""

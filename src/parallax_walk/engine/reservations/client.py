@@ -1,0 +1,139 @@
+"""This site's own entry in the reservation table: reading it, and getting a new one witnessed."""
+
+import math
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.replica_view import ReplicaView
+from parallax_walk.engine.reservations.collector import Collector
+from parallax_walk.engine.reservations.messages import BatchAnnouncement, ReservationRequest
+from parallax_walk.engine.reservations.stored_table import StoredTable
+from parallax_walk.engine.routing.neighbors import Neighbors
+from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.reservation_table import MAX_BATCH_COUNT, SiteEntry, select_batch_id
+from parallax_walk.protocol.reservations import Guarantee, Reading, ReleasePermit, Reservation
+
+# A request is repeated if no batch has it, or if a result waits and no record names that batch.
+BATCH_TIMEOUT_S, RECORD_TIMEOUT_S = 2.0, 4.0
+# Another site's result waits this long for the end of a turn, and then gets a record of its own.
+MAX_TURN_WAIT_S = 1.0
+
+
+class Reservations:
+    def __init__(self, context: Context, replica: ReplicaView, neighbors: Neighbors) -> None:
+        self._context = context
+        self._replica = replica
+        self._site_id = context.get_site_id(context.site)
+        self.stored = StoredTable(context, replica, neighbors)
+        self._collector = Collector(context, replica, self.stored)
+        self._permit, self._permit_offset = ReleasePermit(), 0
+        self._serial = 0
+        # Set while a result waits for a reservation.
+        self.is_result_waiting = False
+        self.poll_listeners: list[Callable[[], None]] = []
+        # The entry that is not witnessed yet, and this site's entries in the announced batches.
+        self._request: SiteEntry | None = None
+        self._batched_entries: dict[int, SiteEntry] = {}
+        self._sent_at = -math.inf
+        self._urgent_batch_id: int | None = None
+        context.network.subscribe(BatchAnnouncement, self._receive_announcement)
+
+    @property
+    def own_entry(self) -> SiteEntry:
+        return self.stored.table.entries.get(self._site_id, SiteEntry())
+
+    @property
+    def permit(self) -> ReleasePermit:
+        """A lossy recovery may have erased the reservations before it."""
+        if (step_offset := self._replica.witnessed.anchor.step_offset) != self._permit_offset:
+            self._permit, self._permit_offset = ReleasePermit(), step_offset
+        return self._permit
+
+    def read_reservation(self) -> Reading | None:
+        """Return None until the table is complete as of a round after this process's start."""
+        if not self.stored.is_current:
+            return None
+        state = self.stored.table.state
+        return Reading(self.own_entry.reservation, state.step_offset, state.has_earlier_entries)
+
+    def request_reservation(self, reservation: Reservation) -> None:
+        """`reservation` must include all that `read_reservation` showed to be spent."""
+        self._serial += 1
+        record = self._replica.witnessed.anchor
+        reservation = replace(
+            reservation,
+            step_offset=record.step_offset,
+            position=record.position,
+            serial=self._serial,
+        )
+        self.permit.record_request(reservation)
+        self._set_request(replace(self._request or self.own_entry, reservation=reservation))
+
+    def announce_guarantee(self, guarantee: Guarantee | None) -> None:
+        known = self._request or replace(self.own_entry, reservation=None)
+        if (merged := known.merge_copy(SiteEntry(guarantee=guarantee))) != known:
+            self._set_request(merged)
+
+    def is_record_due(self, parent: Record, turn_s: float) -> bool:
+        """Return whether a holder, `turn_s` into its turn, should name a new batch at once."""
+        lineage = self._context.announced_batch_ids
+        if parent.reservation_batch_id not in lineage[1:]:
+            return False
+        is_urgent = self._urgent_batch_id in lineage[: lineage.index(parent.reservation_batch_id)]
+        is_own = self.is_result_waiting and not self._is_request_in(parent.reservation_batch_id)
+        return is_own or (is_urgent and turn_s >= MAX_TURN_WAIT_S)
+
+    def poll(self) -> None:
+        self.stored.poll()
+        self._collector.poll()
+        if self._batched_entries:
+            self._confirm_entries()
+        for listener in self.poll_listeners:
+            listener()
+        if self._request is not None and self._is_request_due():
+            view = self._context.topology.get_view()
+            if candidates := view.trainable or view.durable:
+                self._sent_at = self._context.get_time()
+                request = ReservationRequest(self._request, self.is_result_waiting)
+                self._context.network.send(min(candidates), request)
+
+    def _set_request(self, entry: SiteEntry) -> None:
+        self._request, self._sent_at = entry, -math.inf
+        self._context.request_poll()
+
+    def _is_request_in(self, batch_id: int) -> bool:
+        lineage = self.stored.table.list_lineage(batch_id)
+        return any(self._batched_entries.get(item) == self._request for item in lineage)
+
+    def _is_request_due(self) -> bool:
+        elapsed_s, tail = self._context.get_time() - self._sent_at, self._replica.latest.chain.tail
+        if elapsed_s < BATCH_TIMEOUT_S:
+            return False
+        if self._is_request_in(select_batch_id(tail, self._context.announced_batch_ids)):
+            return self.is_result_waiting and elapsed_s >= RECORD_TIMEOUT_S
+        return True
+
+    def _confirm_entries(self) -> None:
+        witnessed_id = self._replica.witnessed.anchor.reservation_batch_id
+        for batch_id in self.stored.table.list_lineage(witnessed_id):
+            if (entry := self._batched_entries.pop(batch_id, None)) is None:
+                continue
+            if entry.reservation is not None:
+                self.permit.record_witnessed(entry.reservation)
+            if entry == self._request:
+                self._request = None
+                self._batched_entries.clear()
+
+    def _receive_announcement(self, origin: int, announcement: BatchAnnouncement) -> None:
+        batch, entries = announcement.batch, self._batched_entries
+        self._collector.record_announcement(announcement)
+        if announcement.is_urgent:
+            self._urgent_batch_id = batch.batch_id
+        if self._request is not None and self._site_id in batch.entries:
+            entries[batch.batch_id] = batch.entries[self._site_id]
+            if len(entries) > MAX_BATCH_COUNT:
+                del entries[next(iter(entries))]
+        if self.is_result_waiting or origin == self._context.site:
+            self._context.request_poll()

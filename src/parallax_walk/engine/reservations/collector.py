@@ -1,0 +1,115 @@
+"""Grouping the sites' requests in batches. Any site can do it, and several at once are safe.
+
+A batch is announced only once a quorum of the acceptors has it on disk, because no table could be
+completed beyond a batch that a record names and no site has.
+"""
+
+import math
+from functools import partial
+
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.replica_view import ReplicaView
+from parallax_walk.engine.reservations.messages import (
+    BatchAnnouncement,
+    BatchProposal,
+    BatchStored,
+    ReservationRequest,
+)
+from parallax_walk.engine.reservations.stored_table import StoredTable
+from parallax_walk.protocol.records import get_quorum_size
+from parallax_walk.protocol.reservation_table import Batch
+
+# An announcement costs every member a frame, so a larger consortium has fewer of them.
+BATCH_INTERVAL_PER_SITE_S, MAX_BATCH_INTERVAL_S = 0.002, 1.0
+RETRY_INTERVAL_S = 1.0
+# The limit of announced batches that no record names. It keeps a stalled walk from adding more.
+MAX_UNNAMED_BATCH_COUNT = 24
+
+
+class Collector:
+    def __init__(self, context: Context, replica: ReplicaView, stored: StoredTable) -> None:
+        self._context = context
+        self._replica = replica
+        self._stored = stored
+        self._requests: dict[int, ReservationRequest] = {}
+        # The newest announcement from any site, and this site's next one.
+        self.announcement: BatchAnnouncement | None = None
+        self._pending: BatchAnnouncement | None = None
+        self._stored_sites: set[int] = set()
+        self._sent_at = -math.inf
+        context.network.subscribe(ReservationRequest, self._receive_request)
+        context.network.subscribe(BatchProposal, self._receive_proposal)
+        context.network.subscribe(BatchStored, self._receive_acknowledgement)
+
+    def poll(self) -> None:
+        elapsed_s = self._context.get_time() - self._sent_at
+        if self._pending and self._pending.batch.parent_id != self._list_ancestor_ids()[0]:
+            # Another batch has taken its position. The sites repeat their requests.
+            self._pending = None
+        if self._pending is not None:
+            if elapsed_s >= RETRY_INTERVAL_S:
+                self._propose_batch(self._pending.batch)
+        elif self._requests and elapsed_s >= self._get_interval_s():
+            ancestor_ids = self._list_ancestor_ids()
+            if len(ancestor_ids) <= MAX_UNNAMED_BATCH_COUNT:
+                self._start_batch(ancestor_ids)
+            elif elapsed_s >= RETRY_INTERVAL_S and self._replica.latest.chain.tail.next_holder:
+                self._remind_holder(self._replica.latest.chain.tail.next_holder.site)
+
+    def _get_interval_s(self) -> float:
+        member_count = len(self._context.topology.static_view.members)
+        return min(MAX_BATCH_INTERVAL_S, BATCH_INTERVAL_PER_SITE_S * member_count)
+
+    def _list_ancestor_ids(self) -> tuple[int, ...]:
+        """Return the ancestors of a new batch, up to the one that the latest record names."""
+        lineage = self._context.announced_batch_ids
+        named_id = self._replica.latest.chain.tail.reservation_batch_id
+        return lineage[: lineage.index(named_id) + 1] if named_id in lineage else (named_id,)
+
+    def _start_batch(self, ancestor_ids: tuple[int, ...]) -> None:
+        context, requests = self._context, self._requests
+        entries = {context.get_site_id(site): item.entry for site, item in requests.items()}
+        step_offset = self._replica.anchor.step_offset
+        batch = Batch(context.create_id(), ancestor_ids[0], step_offset, entries)
+        is_urgent = any(item.is_urgent for item in requests.values())
+        self._pending = BatchAnnouncement(batch, ancestor_ids, is_urgent)
+        self._requests, self._stored_sites = {}, set()
+        self._propose_batch(batch)
+        context.host.clock.call_later(1.01 * self._get_interval_s(), context.request_poll)
+
+    def _propose_batch(self, batch: Batch) -> None:
+        self._sent_at = self._context.get_time()
+        sites = {voter.site for voter in self._replica.anchor.child_acceptors}
+        self._context.network.multicast(sites - self._stored_sites, BatchProposal(batch))
+
+    def _remind_holder(self, site: int) -> None:
+        assert self.announcement is not None
+        self._sent_at, announcement = self._context.get_time(), self.announcement
+        message = BatchAnnouncement(announcement.batch, announcement.ancestor_ids, is_urgent=True)
+        self._context.network.send(site, message)
+
+    def _receive_request(self, origin: int, request: ReservationRequest) -> None:
+        if origin in self._context.topology.static_view.members:
+            self._requests[origin] = request
+            self._context.request_poll()
+
+    def _receive_proposal(self, origin: int, proposal: BatchProposal) -> None:
+        writer, reply = self._replica.writer, BatchStored(proposal.batch.batch_id)
+        if writer.storage_error is None and self._stored.merge_batch(proposal.batch):
+            writer.call_when_stored(partial(self._context.network.send, origin, reply))
+
+    def _receive_acknowledgement(self, origin: int, message: BatchStored) -> None:
+        if self._pending is None or message.batch_id != self._pending.batch.batch_id:
+            return
+        self._stored_sites.add(origin)
+        if len(self._stored_sites) >= get_quorum_size(len(self._replica.anchor.child_acceptors)):
+            announcement, self._pending = self._pending, None
+            self.record_announcement(announcement)
+            self._context.network.multicast(self._context.topology.get_view().members, announcement)
+
+    def record_announcement(self, announcement: BatchAnnouncement) -> None:
+        batch = announcement.batch
+        is_merged = self._stored.merge_batch(batch)
+        if is_merged and batch.batch_id not in self._context.announced_batch_ids[1:]:
+            self.announcement = announcement
+            self._context.announced_batch_ids = (batch.batch_id, *announcement.ancestor_ids)
