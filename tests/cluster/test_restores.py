@@ -58,9 +58,9 @@ def test_three_restored_sites_beside_a_stale_one_wait_for_the_fifth(tmp_path):
             await cluster.start_node(witness)
             await wait_for_saves(cluster, 5)
             assert min(list_saved_steps(cluster)[len(saved_steps) :]) > max(saved_steps)
-            rules = [
-                item["rule"] for item in cluster.events if item["event"] == "resumption_started"
-            ]
-            assert list(dict.fromkeys(rules)) == ["first_start", "blackout", "witnesses"]
+            names = [item["event"] for item in cluster.events]
+            assert "committee_replaced" in names[:event_count]
+            assert "committee_replaced" not in names[event_count:]
+            assert "resumption_started" in names[event_count:]
 
     asyncio.run(run_test())

@@ -185,11 +185,12 @@ def test_holder_that_lacks_the_staged_version_does_not_cancel_its_evaluation():
 def test_walk_advances_at_the_pace_of_a_slow_disk_that_every_quorum_needs(delay_s):
     simulation = ScriptedSimulation(3, walk=WalkSettings(publish_interval_s=120.0))
     delay_writes(simulation, 2, delay_s)
-    before = simulation.checker.chosen[-1]
+    before, replica = simulation.checker.chosen[-1], simulation.hosts[0].engine.replica
     for _ in range(6):
-        step = simulation.get_status(0).step
+        step = replica.anchor.step
         simulation.loop.run_for(6 * delay_s)
-        assert simulation.get_status(0).step > step
+        assert replica.anchor.step > step
+        assert simulation.get_status(0).step >= step
     assert simulation.checker.chosen[-1].epoch == before.epoch
 
 

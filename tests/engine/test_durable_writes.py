@@ -154,9 +154,6 @@ def test_failed_write_is_repeated_whole_before_its_callback(site):
 def test_new_voter_id_is_advertised_and_the_disk_marked_only_after_the_first_write(site):
     old_id = site.replica.advertised_voter_id
     site.restart()
-    # This site has never rejoined, so it must store its boot id although it keeps its voter id.
-    assert site.replica.environment.get_process(0) == Process(site.host.boot_id, 0)
-    site.finish_write()
     assert site.replica.advertised_voter_id == old_id
     old_identity = site.disk.values[IDENTITY_KEY]
     site.disk.counter.values = None
@@ -216,9 +213,9 @@ def test_weights_of_every_state_that_a_restart_can_find_stay_pinned(site):
     assert expected <= set(site.replica.get_pinned_hashes())
 
 
-def test_site_without_a_majority_or_a_lease_is_reported_as_such(site):
+def test_site_without_a_majority_is_reported_as_such(site):
     environment = site.replica.environment
-    assert not (environment.is_connected or environment.has_lease)
+    assert not environment.is_connected
     assert not environment.has_stored_weights(b"unknown")
 
 

@@ -14,7 +14,12 @@ from parallax_walk.engine.reservations.messages import ProvisionalGuarantee, Tab
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
 from parallax_walk.overlay.router import Envelope
 from parallax_walk.protocol.forks import Fork
-from parallax_walk.protocol.messages import ForkProof, Message
+from parallax_walk.protocol.inputs import RequestReplacement
+from parallax_walk.protocol.messages import (
+    ForkProof,
+    Message,
+    ReplacementPhase,
+)
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.protocol.reservations import Guarantee
 from parallax_walk.status import PauseCause
@@ -43,7 +48,10 @@ class FuzzedNetwork:
         def capture_frame(site, neighbor, frame, priority):
             with suppress(msgspec.DecodeError, InvalidMessageError):
                 payload = msgspec.msgpack.decode(frame, type=Envelope).payload
-                self.frames[type(messages.decode_message(payload))].append((site, neighbor, frame))
+                message = messages.decode_message(payload)
+                if isinstance(message, messages.TreeRequest | messages.TreeReply):
+                    *_, message = msgspec.structs.astuple(message)
+                self.frames[type(message)].append((site, neighbor, frame))
             send_frame(site, neighbor, frame, priority)
 
         def verify_manifest(host, signed_manifest):
@@ -71,7 +79,9 @@ class FuzzedNetwork:
         simulation.hosts[0].engine.recovery_planner.plan_recovery(lambda result: None)
         engine = simulation.hosts[0].engine
         engine.context.network.send(1, messages.VisitReady(1))
-        engine.notices.announce(PauseCause.NO_EVIDENCE, [1], [2])
+        engine.notices.announce(PauseCause.NEEDS_RECOVERY, [2])
+        call_id = engine.context.create_id()
+        engine.replica.apply_input(RequestReplacement(call_id, ReplacementPhase.PRE_VOTE))
         row = LedgerRow(engine.replica.anchor, engine.replica.committed.certificate)
         engine.context.network.send(1, ForkProof(Fork(row, row)))
         engine.context.network.send(1, messages.AncestryRequest(1))

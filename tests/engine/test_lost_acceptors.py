@@ -91,11 +91,10 @@ def test_chosen_update_survives_the_late_restore_of_its_voters_and_its_receiver(
     restored = {*followers, *dict(record.acceptors)} - {record.author}
     simulation.stop_sites(restored)
     simulation.loop.run_for(20)
-    assert simulation.hosts[record.author].engine.replica.anchor.slot < record.slot
     for site in restored:
         simulation.machines[site].restore_disk(backups[site], False, simulation.loop.now)
     simulation.start_sites(restored)
-    assert not simulation.expect_recovery()
+    simulation.expect_resumption()
     assert simulation.checker.history.newest.has_retained(record)
 
 
@@ -112,21 +111,23 @@ def cut_power_after_save(simulation):
     return route
 
 
-def test_removal_of_the_missing_last_receiver_asks_for_recover_and_for_no_other_site():
-    simulation = ScriptedSimulation(15)
-    receiver, *_ = cut_power_after_save(simulation)
-    absent = [receiver, *simulation.list_others([receiver, *simulation.list_acceptors()])[-3:]]
+def test_removal_of_the_members_that_a_replacement_needs_asks_for_recover_and_for_no_site():
+    simulation = ScriptedSimulation(8)
+    simulation.cut_power(simulation.sites)
+    absent = [6, 7]
     simulation.start_sites(simulation.list_others(absent))
-    assert receiver in simulation.expect_pause().sites
-    assert simulation.authority.remove_site(receiver)
-    simulation.install_newest_manifest(simulation.list_acceptors()[0])
+    pause = simulation.expect_pause()
+    assert (pause.sites, pause.site_count) == ((6, 7), 1)
+    for site in absent:
+        assert simulation.authority.remove_site(site)
+        simulation.install_newest_manifest(0)
     pause = simulation.expect_pause()
     assert (pause.cause, pause.sites) == (PauseCause.NEEDS_RECOVERY, ())
     simulation.run_recover(waits_for_leases=True)
     simulation.wait_for_saves(3)
 
 
-@pytest.mark.parametrize(("absent_acceptor_count", "other_count"), [(0, 0), (3, 2), (5, 0), (7, 2)])
+@pytest.mark.parametrize(("absent_acceptor_count", "other_count"), [(0, 2), (3, 2), (5, 0), (7, 2)])
 def test_pause_after_a_blackout_names_every_site_that_it_needs_at_once(
     absent_acceptor_count, other_count
 ):
@@ -142,11 +143,11 @@ def test_pause_after_a_blackout_names_every_site_that_it_needs_at_once(
     simulation.expect_resumption()
 
 
-def test_pause_names_the_absent_site_to_which_the_absent_receiver_passed_the_token():
+def test_blackout_does_not_wait_for_the_sites_that_last_had_the_token():
     simulation = ScriptedSimulation(15)
     route = cut_power_after_save(simulation)
     simulation.start_sites(simulation.list_others(route))
-    assert set(simulation.expect_pause().sites) == set(route)
+    simulation.expect_resumption()
 
 
 def test_pause_at_a_cut_off_site_says_that_fewer_sites_may_end_it():
@@ -172,18 +173,23 @@ def test_pause_says_that_members_other_than_acceptors_may_complete_the_majority(
     simulation.wait_for_saves(3)
 
 
-@pytest.mark.parametrize("absent", [(4,), (2, 3, 4, 5, 6)])
+@pytest.mark.parametrize("absent", [(4, 5), (2, 3, 5, 6)])
 def test_pause_after_a_blackout_has_no_alternatives(absent):
+    """Eight of nine members must answer."""
     simulation = ScriptedSimulation(9, link_offsets=(1, 2))
     simulation.loop.run_for(LAZY_WRITE_INTERVAL_S)
     simulation.cut_power(simulation.sites)
     simulation.start_sites(simulation.list_others(absent))
     pause = simulation.expect_pause()
-    assert (pause.sites, pause.site_count, pause.has_alternatives) == (absent, len(absent), False)
+    assert (pause.sites, pause.site_count, pause.has_alternatives) == (
+        absent,
+        len(absent) - 1,
+        False,
+    )
 
 
 @pytest.mark.parametrize("is_removed_first", [False, True])
-def test_member_that_is_removed_during_a_blackout_may_hold_a_save(is_removed_first):
+def test_member_that_is_removed_during_a_blackout_is_not_awaited(is_removed_first):
     simulation = ScriptedSimulation(15)
     route = cut_power_after_save(simulation)
     absent = simulation.list_others(route + simulation.list_acceptors())[0]
@@ -192,10 +198,7 @@ def test_member_that_is_removed_during_a_blackout_may_hold_a_save(is_removed_fir
     simulation.loop.run_for(10)
     assert simulation.authority.remove_site(absent)
     simulation.install_newest_manifest(others[0])
-    if is_removed_first:
-        simulation.wait_for_saves(5)
-        simulation.cut_power(simulation.sites)
-        simulation.start_sites(others)
-        simulation.expect_resumption()
-    else:
-        assert not simulation.expect_recovery()
+    simulation.wait_for_saves(5)
+    simulation.cut_power(simulation.sites)
+    simulation.start_sites(others)
+    simulation.expect_resumption()

@@ -7,15 +7,15 @@ from parallax_walk.storage.layout import ACCEPTOR_KEY
 from tests.simulator.scripted import ScriptedSimulation
 
 
-def test_plan_reports_no_loss_only_with_continuous_witnesses():
+def test_plan_reports_no_loss_only_with_continuous_acceptors_or_a_replacement_quorum():
     simulation = ScriptedSimulation(10)
     assert not simulation.run_recover().may_have_lost_saved_updates
     simulation.wait_for_saves(3)
-    gone = simulation.list_acceptors()[0]
-    simulation.stop_sites(simulation.sites)
-    for machine in simulation.machines:
-        machine.disk.counter.values = None
-    simulation.start_sites(simulation.list_others([gone]))
+    simulation.cut_power(simulation.sites)
+    acceptors = simulation.list_acceptors()
+    simulation.start_sites(
+        simulation.list_others([acceptors[0], *simulation.list_others(acceptors)[:2]])
+    )
     plan = simulation.run_recover()
     assert plan.may_have_lost_saved_updates
     assert "6 of 7 acceptors have rebooted" in plan.explanation

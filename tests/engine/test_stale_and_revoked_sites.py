@@ -119,26 +119,13 @@ def test_resumption_awaits_the_report_of_a_stale_site():
     simulation.expect_resumption()
 
 
-@pytest.mark.parametrize("action", ["reboot", "recover"])
-def test_status_names_what_ends_a_wait_for_a_stale_acceptor_that_did_not_reboot(action):
+def test_stale_acceptor_that_did_not_reboot_promises_like_any_member():
     simulation = create_simulation_with_stale_site()
     others = simulation.list_others([STALE_SITE])
     simulation.cut_power(others)
     simulation.start_sites(others)
-    simulation.loop.run_for(15)
-    for site in others:
-        pause = simulation.get_pause(site)
-        assert (pause.cause, pause.sites) == (PauseCause.NO_EVIDENCE, (STALE_SITE,))
-        assert "s000 cannot catch up" in pause.reason and "do not empty" in pause.reason
+    simulation.expect_resumption()
     assert "follow their status first" in simulation.get_pause(STALE_SITE).reason
-    if action == "reboot":
-        simulation.cut_power([STALE_SITE])
-        simulation.start_site(STALE_SITE)
-        simulation.expect_resumption()
-    else:
-        simulation.run_recover()
-        simulation.wait_for_saves(3)
-        wait_for_rejoin(simulation, STALE_SITE)
 
 
 def test_emptying_a_stale_acceptor_restores_the_quorum_as_the_status_says():

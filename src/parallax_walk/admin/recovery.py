@@ -25,8 +25,9 @@ from parallax_walk.admin.distribution import (
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.leases import find_unfenced_majority
-from parallax_walk.protocol.records import Kind, get_quorum_size
-from parallax_walk.protocol.recovery import describe_recovery
+from parallax_walk.protocol.quorums import get_witness_quorum_size
+from parallax_walk.protocol.records import Kind
+from parallax_walk.protocol.recovery import create_first_start_entry, describe_recovery
 from parallax_walk.serving.client import Client
 from parallax_walk.status import PauseCause, RecoveryPlan
 from parallax_walk.waiting import poll_condition
@@ -136,9 +137,8 @@ def check_memberships_fenced(authority: Authority, request: RecoveryRequest) -> 
 
 def check_majority_reachable(client: Client) -> None:
     status = client.get_status()
-    # With fewer than a quorum, the new generation could commit nothing.
-    quorum_size = get_quorum_size(min(status.member_count, len(status.acceptors)))
-    required_count = max(status.member_count // 2 + 1, quorum_size)
+    # With fewer, the new generation could save nothing.
+    required_count = get_witness_quorum_size(status.member_count)
     if status.reachable_count < required_count:
         raise RecoveryError(
             f"{status.site_id} reaches {status.reachable_count} of {status.member_count} members, "
@@ -161,15 +161,19 @@ def create_fence_request(client: Client, manifest: Manifest) -> RecoveryRequest:
     )
 
 
-def create_request(client: Client, timeout_s: float) -> RecoveryRequest:
+def create_request(
+    client: Client, timeout_s: float, is_first_start: bool = False
+) -> RecoveryRequest:
     """Return the request for the phase that follows the node's manifest."""
     manifest = fetch_manifest(client)
     if not is_recovery_pending(manifest):
         return create_fence_request(client, manifest)
-    return create_plan_request(client, timeout_s)
+    return create_plan_request(client, timeout_s, is_first_start)
 
 
-def create_plan_request(client: Client, timeout_s: float) -> RecoveryRequest:
+def create_plan_request(
+    client: Client, timeout_s: float, is_first_start: bool = False
+) -> RecoveryRequest:
     """Return the request for the plan of the generation that the node's manifest has pending."""
     manifest = fetch_manifest(client)
     if not is_recovery_pending(manifest):
@@ -185,7 +189,15 @@ def create_plan_request(client: Client, timeout_s: float) -> RecoveryRequest:
             f"{manifest.serial}, and a recovery needs a majority; start more nodes and run "
             "`parallax recover` again"
         )
-    return RecoveryRequest(manifest.genesis.hash, manifest.generation, client.plan_recovery())
+    plan = client.plan_recovery()
+    if is_first_start:
+        plan = replace(
+            plan,
+            entry=create_first_start_entry(plan.entry, manifest.genesis),
+            may_have_lost_saved_updates=False,
+            explanation="Starts from the initial weights. You state that the walk has never run.",
+        )
+    return RecoveryRequest(manifest.genesis.hash, manifest.generation, plan)
 
 
 def has_same_outcome(first: RecoveryRequest, second: RecoveryRequest) -> bool:

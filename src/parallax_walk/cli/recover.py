@@ -53,6 +53,14 @@ def recover_walk(
     force: Annotated[
         bool, typer.Option("--force", help="Stop and recover a walk that can make progress.")
     ] = False,
+    is_first_start: Annotated[
+        bool,
+        typer.Option(
+            "--first-start",
+            help="Start a new consortium without its absent members. It states that the walk has "
+            "never run, which the disks of rebooted sites cannot show.",
+        ),
+    ] = False,
     is_confirmed: YesOption = False,
     are_absent_sites_stopped: AbsentSitesOption = False,
     observation_s: Annotated[
@@ -77,6 +85,10 @@ def recover_walk(
 
     authority = None if request_file else open_authority(authority_directory)
     with create_client(urls, api_key, ca_file) as client:
+        if is_first_start and (step := client.get_status().step):
+            raise recovery.RecoveryError(
+                f"--first-start does not apply: the walk is at step {step}"
+            )
         if authority is None:
             assert request_file is not None
             manifest = distribution.fetch_manifest(client)
@@ -86,7 +98,7 @@ def recover_walk(
                     "`parallax status` shows what the walk waits for"
                 )
             _check_preconditions(client, force, observation_s)
-            request = recovery.create_request(client, timeout_s)
+            request = recovery.create_request(client, timeout_s, is_first_start)
             write_file(request_file, msgspec.json.encode(request))
             print_result(
                 as_json,
@@ -133,12 +145,17 @@ def recover_walk(
                     _check_preconditions(client, force, 0 if latest == request else observation_s)
                     check_request(latest)
                 sign_and_push(request)
-            request, notice = check_request(recovery.create_plan_request(client, timeout_s)), ""
+            request, notice = (
+                check_request(recovery.create_plan_request(client, timeout_s, is_first_start)),
+                "",
+            )
             while True:
                 _confirm_request(request, is_confirmed, notice)
                 if is_confirmed:
                     break
-                latest = check_request(recovery.create_plan_request(client, timeout_s))
+                latest = check_request(
+                    recovery.create_plan_request(client, timeout_s, is_first_start)
+                )
                 if recovery.has_same_outcome(request, latest):
                     break
                 request = latest
@@ -165,8 +182,7 @@ def recover_walk(
     ):
         print_text(
             "Restored sites neither train nor evaluate until they declare their privacy spending. "
-            "Sites that rebooted during the pause wait until every member has answered or has "
-            "been removed. See the trainer line of `parallax status` at each site.",
+            "See the trainer line of `parallax status` at each site.",
             err=True,
         )
     outcome = "has resumed" if pause_reason is None else "is recovered, and waits for trainers"

@@ -100,8 +100,8 @@ def _explain_stale_sites(site: SiteEngine, pause: Pause) -> str:
     if len(witnesses) >= get_blocking_count(committee):
         return f"{cause}; if that lasts, copy its state directory, and start it with an empty one"
     return (
-        f"{cause}; do not empty its state directory yet; reboot its machine unless that was "
-        "done, and run `parallax recover` here if the pause remains although all sites run"
+        f"{cause}; do not empty its state directory yet; run `parallax recover` here if the "
+        "pause remains although all sites run"
     )
 
 
@@ -136,8 +136,8 @@ def _explain_notice(site: SiteEngine, notice: PauseNotice) -> Pause:
     if notice.cause is PauseCause.NO_WEIGHTS:
         reason = (
             "no reachable site has the newest weights, which hold the updates up to step "
-            f"{site.replica.anchor.step}; start any site that may have them, or accept their loss "
-            "with `parallax recover`"
+            f"{site.replica.anchor.step}; start any site that may have them, or run "
+            "`parallax recover` to accept their loss"
         )
         return Pause(notice.cause, reason, tuple(sorted(unreachable)), len(unreachable))
     restored = ", ".join(map(context.get_site_id, notice.restored_sites))

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from parallax_walk.engine.context import Context
 from parallax_walk.protocol import quorums
 from parallax_walk.protocol.candidate import get_blocking_count
-from parallax_walk.protocol.records import get_quorum_size
+from parallax_walk.protocol.records import Kind, get_quorum_size
 from parallax_walk.protocol.replacement import needs_every_member
 from parallax_walk.protocol.state import ReplicaState
 from parallax_walk.status import PauseCause
@@ -71,9 +71,8 @@ class _Census:
         ):
             return alternative
         # After a reboot of some acceptors, the absent ones have probably rebooted too.
-        is_preferred = (
-            continuous_count < len(writable) or alternative.candidate_count < missing_count
-        )
+        has_reboot = continuous_count < len(writable) if writable else self._has_rebooted()
+        is_preferred = has_reboot or alternative.candidate_count < missing_count
         if is_preferred and alternative.cause is PauseCause.NO_EVIDENCE:
             return alternative
         reason = (
@@ -83,6 +82,11 @@ class _Census:
         member_count = witness_shortfall.candidate_count if witness_shortfall else 0
         member_count -= len(self._absent & topology.get_view().reachable)
         return Shortfall(PauseCause.NO_QUORUM, reason, absent, missing_count, max(0, member_count))
+
+    def _has_rebooted(self) -> bool:
+        """A process that cannot keep its voter id takes its boot id."""
+        state = self._state
+        return state.identity.voter_id == state.holder.boot_id and not state.has_rejoined
 
     def _find_witness_shortfall(self) -> Shortfall | None:
         sites, memberships = self._witnesses, self._memberships
@@ -99,22 +103,36 @@ class _Census:
         return self._create_shortfall(PauseCause.NO_MAJORITY, reason, count)
 
     def _find_replacement_shortfall(self) -> Shortfall:
-        if needs_every_member(self._state.anchor, self._memberships):
+        anchor = self._state.anchor
+        if needs_every_member(anchor, self._memberships):
             count = self._count_missing(lambda size: size, self._witnesses | self._writable)
             has_removed_acceptor = not self._context.topology.get_view().members.issuperset(
-                dict(self._state.anchor.child_acceptors)
+                dict(anchor.child_acceptors)
             )
             if has_removed_acceptor and not self._writable <= self._witnesses:
                 reason = describe_needed_recovery(self._context, REMOVAL_EVENT)
                 return Shortfall(PauseCause.NEEDS_RECOVERY, reason)
             reason = "every site must answer to replace the acceptors"
+            if self._writable - self._witnesses and not anchor.is_founding:
+                reason = f"{self._describe_lost_sites()}, and {reason}"
         else:
             count = self._count_missing(quorums.get_replacement_quorum_size, self._witnesses)
             size = quorums.get_replacement_quorum_size(len(self._memberships[-1]))
             reason = f"{size} sites that have their state must answer to replace the acceptors"
         reason += f"; {count} more must answer" if count else ", and are being asked"
-        if count and self._state.anchor.is_founding:
-            reason += "; to start without them, run `parallax recover`"
+        if count and anchor.is_founding:
+            option = " --first-start" if anchor.kind is Kind.GENESIS else ""
+            reason += f"; to start without them, run `parallax recover{option}`"
+        if anchor.precedes_witnessing:
+            acceptors = frozenset(dict(anchor.child_acceptors))
+            missing_count = get_blocking_count(anchor.child_acceptors) - len(
+                acceptors & self._witnesses
+            )
+            if 0 < missing_count <= len(acceptors & self._absent):
+                reason = f"the first start after the upgrade needs {missing_count} more acceptors"
+                return Shortfall(
+                    PauseCause.NO_EVIDENCE, reason, acceptors & self._absent, missing_count, count
+                )
         return self._create_shortfall(PauseCause.NO_EVIDENCE, reason, count)
 
     def _count_missing(self, get_size: Callable[[int], int], sites: frozenset[int]) -> int:
@@ -123,9 +141,11 @@ class _Census:
     def _create_shortfall(self, cause: PauseCause, reason: str, count: int) -> Shortfall:
         if count <= len(self._absent):
             return Shortfall(cause, reason, self._absent if count else frozenset(), count)
-        lost_sites, event = sorted(self._writable - self._witnesses), REMOVAL_EVENT
-        if len(lost_sites) > MAX_NAMED_SITE_COUNT:
-            event = f"{len(lost_sites)} sites lost state"
-        elif lost_sites:
-            event = f"{', '.join(map(self._context.get_site_id, lost_sites))} lost state"
+        event = self._describe_lost_sites() if self._writable - self._witnesses else REMOVAL_EVENT
         return Shortfall(PauseCause.NEEDS_RECOVERY, describe_needed_recovery(self._context, event))
+
+    def _describe_lost_sites(self) -> str:
+        sites = sorted(self._writable - self._witnesses)
+        if len(sites) > MAX_NAMED_SITE_COUNT:
+            return f"{len(sites)} sites lost state"
+        return f"{', '.join(map(self._context.get_site_id, sites))} lost state"

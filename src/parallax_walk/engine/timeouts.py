@@ -54,8 +54,6 @@ READ_TIMEOUT_S = 6.0
 ROUND_INTERVAL_PER_MEMBER_S, MAX_ROUND_INTERVAL_S = 0.02, 1.0
 # A round without a quorum is followed by another after this time, which doubles up to the limit.
 ROUND_RETRY_INTERVAL_S, MAX_ROUND_RETRY_INTERVAL_S = 0.5, 4.0
-# The longest that a round waits for further disks to store the weights of its certificate.
-WEIGHT_COPY_TIMEOUT_S = 1.0
 # A site whose subtree has not answered a call completely passes on replies at this interval.
 PARTIAL_REPLY_INTERVAL_S = 0.2
 # An acceptor asks to renew its read lease when this much of it remains. If no new certificate

@@ -282,6 +282,11 @@ class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):  # typ
         return self.is_refounding or self.kind is Kind.GENESIS
 
     @property
+    def precedes_witnessing(self) -> bool:
+        """Whether children of this record may have been saved by the acceptors' votes alone."""
+        return not (self.memberships or self.is_founding)
+
+    @property
     def required_vote_count(self) -> int:
         """The size of a certificate. Format 1 had quorums of which any two share three votes."""
         count = len(self.acceptors)

@@ -161,6 +161,27 @@ def create_recovery_entry(
     )
 
 
+def create_first_start_entry(entry: Entry, genesis: Record) -> Entry:
+    """Return the recovery `entry` without a possible loss, for a walk that has never run.
+
+    Raises ConfigurationError if the sites that planned it know anything later than `genesis`.
+    """
+    record = entry.record
+    if (record.parent_hash, record.weights_hash) != (genesis.hash, genesis.weights_hash):
+        raise ConfigurationError(
+            "the walk has already started; run `parallax recover` without --first-start"
+        )
+    record = record.replace_fields(
+        step=genesis.step,
+        staged=genesis.staged,
+        published=genesis.published,
+        lossy_generation=0,
+        rollback_serial=genesis.rollback_serial,
+        recovery=RecoveryDetails(genesis.step, (genesis.published,), None),
+    )
+    return Entry(record, entry.walk_state)
+
+
 def is_order_obsolete(point: RecoveryPoint, is_target_kept: bool) -> bool:
     """Return whether a lossy recovery must drop an order that its parent has not carried out.
 
@@ -244,7 +265,8 @@ def explain_loss(
             return f"The records after slot {newest.tail.slot} are on no reachable site."
         return f"The weights of step {newest.tail.step} are on no reachable site."
     memberships = list_memberships(newest.anchor, manifest_list)
-    if not has_replacement_quorum(memberships, list_intact_sites(reports)):
+    has_quorum = has_replacement_quorum(memberships, list_intact_sites(reports))
+    if newest.anchor.precedes_witnessing or not has_quorum:
         if doubt := _explain_missing_acceptors(state, newest, reports):
             return doubt
         if _may_be_replaced(newest.anchor, reports, manifest_list):

@@ -9,6 +9,7 @@ phase.
 from msgspec.structs import replace
 
 from parallax_walk.errors import InvalidMessageError
+from parallax_walk.protocol.candidate import get_blocking_count
 from parallax_walk.protocol.chain import Chain, Proposal, select_newest
 from parallax_walk.protocol.committees import is_committee_too_small
 from parallax_walk.protocol.election import create_ballot
@@ -191,16 +192,16 @@ def _may_extend(state: ReplicaState, environment: Environment, parent: Record) -
         return False
     (request, reply, _), anchor = state.replacement, state.anchor
     memberships = list_memberships(parent, environment.member_list)
+    committee, has_quorum = anchor.child_acceptors, has_replacement_quorum(memberships, reply.sites)
+    is_same_committee = request.committed.anchor.child_acceptors == committee
+    intact_count = len(reply.intact_acceptors) if is_same_committee else 0
+    if anchor.precedes_witnessing and intact_count < get_blocking_count(committee):
+        return False
     if not needs_every_member(anchor, memberships):
-        return has_replacement_quorum(memberships, reply.sites)
-    # A disk that has never rejoined has lost nothing since a committee named it.
-    is_committee_intact = (
-        request.committed.anchor.child_acceptors == anchor.child_acceptors
-        and all(voter.site in reply.intact_acceptors for voter in anchor.child_acceptors)
-    )
-    return all(item <= reply.sites | reply.lost_sites for item in memberships) and (
-        is_committee_intact or has_replacement_quorum(memberships, reply.sites)
-    )
+        return has_quorum
+    # An acceptor that has never rejoined still has every vote since the committee named it.
+    has_all_answers = all(item <= reply.sites | reply.lost_sites for item in memberships)
+    return has_all_answers and (has_quorum or intact_count == len(committee))
 
 
 def list_parents(state: ReplicaState, environment: Environment) -> list[Chain]:
@@ -216,18 +217,20 @@ def list_parents(state: ReplicaState, environment: Environment) -> list[Chain]:
     accepted = [
         item.chain
         for item in sorted(rebased, key=lambda item: item.rank, reverse=True)
-        if item.chain.anchor == state.anchor
-        and item.chain.uncommitted_count
-        # The absent acceptors could confirm the step before a publication that they never accepted.
-        and (
-            item.chain.tail.published == state.anchor.published
-            or not _may_have_unfenced_quorum(state, environment)
-        )
+        if item.chain.anchor == state.anchor and item.chain.uncommitted_count
     ]
     memberships = list_memberships(state.anchor, environment.member_list)
-    if not has_replacement_quorum(memberships, reply.sites):
-        # Only the votes of the intact acceptors show what may be witnessed.
-        return [*accepted, committed][:1]
+    if state.anchor.precedes_witnessing or not has_replacement_quorum(memberships, reply.sites):
+        # Only the votes of the intact acceptors show what may be saved.
+        best = accepted[0] if accepted else committed
+        # If it closes the term, the next acceptors may have saved more.
+        successors = best.tail.child_acceptors
+        answer_count = sum(voter.site in reply.sites for voter in successors)
+        is_unheard = best.closes_term and answer_count < get_blocking_count(successors)
+        return [] if is_unheard and state.anchor.precedes_witnessing else [best]
+    if _may_have_unfenced_quorum(state, environment):
+        # The absent acceptors could confirm the step before a publication that they never accepted.
+        accepted = [item for item in accepted if item.tail.published == state.anchor.published]
     acknowledged = select_newest(filter(None, [state.witness.acknowledged, reply.acknowledged]))
     chains = {chain.tail.hash: chain for chain in (*accepted, committed, acknowledged)}
     return [chain for chain in chains.values() if _may_extend(state, environment, chain.tail)]

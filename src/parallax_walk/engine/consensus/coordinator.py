@@ -14,6 +14,7 @@ from parallax_walk.protocol.messages import ConfirmationRequest, MemberRequest, 
 from parallax_walk.protocol.state import get_remaining_lease_s
 
 # The loss of a quorum of acceptors then leaves one disk with the weights of a witnessed record.
+# A round waits for them up to one interval.
 WEIGHT_COPY_COUNT = 5
 
 
@@ -108,7 +109,7 @@ class Coordinator:
             sites.update(site for site, _ in (*record.acceptors, *record.child_acceptors))
             sites.update(record.next_holder[:1] if record.next_holder else ())
             context.network.multicast(sites, KeepWeights(record))
-        deadline = context.get_time() + timeouts.WEIGHT_COPY_TIMEOUT_S
+        deadline = context.get_time() + get_round_interval_s(context)
         self._preparation = _Preparation(committed, deadline, frozenset(sites))
 
     def _start_round(self, preparation: _Preparation) -> None:

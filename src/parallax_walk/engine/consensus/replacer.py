@@ -143,7 +143,8 @@ class Replacer:
         memberships = list_memberships(anchor, self._context.member_list)
         restored_sites = replacement.list_restored_acceptors(call)
         is_final = call.reply.lost_sites and replacement.needs_every_member(anchor, memberships)
-        if restored_sites and is_final:
+        is_quorum = len(restored_sites) >= get_quorum_size(len(anchor.child_acceptors))
+        if (restored_sites and is_final) or (is_quorum and anchor.precedes_witnessing):
             self._notices.announce(PauseCause.NEEDS_RECOVERY, restored_sites)
 
     def _select_parent(self, call: Replacement) -> None:
@@ -162,7 +163,9 @@ class Replacer:
         elif available:
             # Another candidate may have a better link to them.
             self._withdraw(quiet_s=4 * self._get_timeout_s())
-        elif all(item.tail.weights_hash in call.request.weights_hashes for item in chains):
+        elif chains and all(
+            item.tail.weights_hash in call.request.weights_hashes for item in chains
+        ):
             self._notices.announce(PauseCause.NO_WEIGHTS)
 
     def _store_weights(self, parent: Chain) -> bool:
