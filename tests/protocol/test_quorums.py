@@ -44,6 +44,7 @@ def test_replacement_can_miss_four_acceptors_from_14_members_on():
     ("parent", "witnessed", "manifest_list", "witness_count", "expected"),
     [
         ((), (), OLD, 10, (OLD,)),
+        ((OLD,), (OLD,), NEW, 15, (OLD,)),
         ((OLD,), (OLD,), NEW, 30, (OLD, NEW)),
         ((OLD, NEW), (OLD,), NEW, 30, (OLD, NEW)),
         ((OLD, NEW), (OLD,), NEWEST, 30, (OLD, NEW, NEWEST)),
@@ -56,7 +57,7 @@ def test_old_list_ends_once_the_new_one_is_witnessed_and_has_a_quorum(
     parent, witnessed, manifest_list, witness_count, expected
 ):
     records, sites = (create_record(*parent), create_record(*witnessed)), set(range(witness_count))
-    assert quorums.plan_memberships(*records, manifest_list, sites) == expected
+    assert quorums.plan_memberships(*records, manifest_list, sites, sites) == expected
 
 
 @pytest.mark.parametrize(("inherited_list", "expected"), [(None, 1), (OLD, 1), (NEW, 2)])

@@ -241,7 +241,9 @@ class Cluster:
         if kind == "update":
             changes["weights_hash"] = name.encode()
         witnessed = site.state.witnessed
-        changes["memberships"] = plan_memberships(record, witnessed, self.member_list, self.members)
+        changes["memberships"] = plan_memberships(
+            record, witnessed, self.member_list, self.members, self.members
+        )
         entry = create_child(record, Kind(kind), site.index, b"walk", **changes)
         site.store_weights([self._name_entry(name, entry).record])
         site.apply_input(inputs.ProposeChild(entry))

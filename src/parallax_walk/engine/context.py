@@ -59,8 +59,10 @@ class Context:
 
     def plan_memberships(self, parent: Record) -> tuple[MemberList, ...]:
         """Return the lists of members for a child of `parent` under the current manifest."""
-        witnesses = self.topology.get_witnesses()
-        return quorums.plan_memberships(parent, self.witnessed, self.member_list, witnesses)
+        witnesses, durable = self.topology.get_witnesses(), self.topology.get_view().durable
+        return quorums.plan_memberships(
+            parent, self.witnessed, self.member_list, witnesses, durable
+        )
 
     def can_witness(self, record: Record) -> bool:
         """Return whether the reachable members are a witness quorum for `record`."""

@@ -119,6 +119,9 @@ class _Census:
             count = self._count_missing(quorums.get_replacement_quorum_size, self._witnesses)
             size = quorums.get_replacement_quorum_size(len(self._memberships[-1]))
             reason = f"{size} sites that have their state must answer to replace the acceptors"
+        member_count = len(self._context.topology.get_view().members)
+        answer_count = member_count - len(self._absent)
+        count = max(count, quorums.get_replacement_quorum_size(member_count) - answer_count)
         reason += f"; {count} more must answer" if count else ", and are being asked"
         if count and anchor.is_founding:
             option = " --first-start" if anchor.kind is Kind.GENESIS else ""

@@ -69,7 +69,7 @@ class SiteEngine:
         self.publisher = Publisher(context, witnessed, weights, neighbors, retained_version_count)
         self._quorum_reads = quorum_reads = QuorumReads(context, replica)
         self.reads = Reads(context, witnessed, self.publisher, quorum_reads)
-        calls = MemberCalls(context, replica)
+        self._calls = calls = MemberCalls(context, replica)
         self._coordinator = Coordinator(context, replica, calls)
         self._weight_keeper = WeightKeeper(context, replica, weights)
         self._surveys = Surveys(context, replica)
@@ -154,6 +154,7 @@ class SiteEngine:
 
     def set_link_state(self, neighbor: int, is_up: bool) -> None:
         self.context.congestion.reset_link(neighbor)
+        self._calls.reset_link(neighbor)
         if is_up:
             self.neighbors.statuses[neighbor] = None
         else:

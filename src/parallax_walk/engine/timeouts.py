@@ -56,6 +56,8 @@ ROUND_INTERVAL_PER_MEMBER_S, MAX_ROUND_INTERVAL_S = 0.02, 1.0
 ROUND_RETRY_INTERVAL_S, MAX_ROUND_RETRY_INTERVAL_S = 0.5, 4.0
 # A site whose subtree has not answered a call completely passes on replies at this interval.
 PARTIAL_REPLY_INTERVAL_S = 0.2
+# A neighbor that has not answered its last witness requests gets the next one after this time.
+SILENT_CHILD_INTERVAL_S = 10.0
 # An acceptor asks to renew its read lease when this much of it remains. If no new certificate
 # needs a round, the requests wait for the idle interval.
 LEASE_RENEWAL_MARGIN_S, IDLE_ROUND_INTERVAL_S = 12.0, 6.0

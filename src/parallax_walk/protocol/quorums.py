@@ -60,16 +60,22 @@ def is_committee_always_fenced(memberships: list[frozenset[int]]) -> bool:
 
 
 def plan_memberships(
-    parent: Record, witnessed: Record, manifest_list: MemberList, witness_sites: Set[int]
+    parent: Record,
+    witnessed: Record,
+    manifest_list: MemberList,
+    witness_sites: Set[int],
+    writable_sites: Set[int],
 ) -> tuple[MemberList, ...]:
     """Return the lists for a child of `parent`, which descends from `witnessed`.
 
-    A new list is appended, so both quorums are needed in the old and the new one. The old lists end
-    once a record with the new one is witnessed, and `witness_sites` are a quorum of it alone.
+    A new list is appended once `writable_sites` are a witness quorum of it, and both quorums are
+    then needed in each list. The old lists end once a record with the new one is witnessed, and
+    `witness_sites`, which have not lost state, are a quorum of it.
     """
     lists = parent.memberships
     if witnessed.memberships[-1:] == lists[-1:] and has_witness_quorum(
         list_memberships(parent, manifest_list)[-1:], witness_sites
     ):
         lists = lists[-1:]
-    return lists if lists[-1:] == (manifest_list,) else (*lists, manifest_list)
+    is_usable = not lists or has_witness_quorum([list_members(manifest_list)], writable_sites)
+    return (*lists, manifest_list) if is_usable and manifest_list not in lists else lists

@@ -197,6 +197,10 @@ def _may_extend(state: ReplicaState, environment: Environment, parent: Record) -
     intact_count = len(reply.intact_acceptors) if is_same_committee else 0
     if anchor.precedes_witnessing and intact_count < get_blocking_count(committee):
         return False
+    # Images of all earlier members would not know that the added ones have taken part.
+    manifest_members = list_members(environment.member_list)
+    if not has_replacement_quorum([manifest_members], reply.sites | reply.lost_sites):
+        return False
     if not needs_every_member(anchor, memberships):
         return has_quorum
     # An acceptor that has never rejoined still has every vote since the committee named it.
@@ -250,7 +254,7 @@ def create_replacement_entry(
 ) -> Entry:
     """Return the child of the tail of `chain` that hands the walk to `committee`."""
     assert state.replacement is not None
-    parent, ballot = chain.tail, state.replacement.request.ballot
+    parent, ballot, reply = chain.tail, state.replacement.request.ballot, state.replacement.reply
     has_leases = _may_have_unfenced_quorum(state, environment)
     return create_child(
         parent,
@@ -264,7 +268,13 @@ def create_replacement_entry(
         # The new committee elects the holder, so reads resume even if no site can train.
         next_holder=None,
         manifest_serial=environment.manifest_serial,
-        memberships=plan_memberships(parent, state.witnessed, environment.member_list, frozenset()),
+        memberships=plan_memberships(
+            parent,
+            state.witnessed,
+            environment.member_list,
+            frozenset(),
+            reply.sites | reply.lost_sites,
+        ),
         inherited_list=parent.memberships[-1] if parent.memberships else None,
         leased_step=parent.published.step if has_leases else parent.leased_step,
         is_refounding=state.anchor.is_founding and parent.is_founding,

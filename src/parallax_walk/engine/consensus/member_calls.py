@@ -28,6 +28,8 @@ from parallax_walk.protocol.outputs import AnswerCall, CallMembers
 
 # The oldest calls are forgotten, since a member that has stopped never answers.
 MAX_OPEN_CALL_COUNT = 64
+# Further witness requests would only queue on a slow link, or before a slow disk.
+MAX_UNANSWERED_COUNT = 2
 
 # The caller's site, and its id for the call.
 CallKey = tuple[int, int]
@@ -47,6 +49,8 @@ class MemberCalls:
         self._context = context
         self._replica = replica
         self._calls: dict[CallKey, _Call] = {}
+        # By neighbor, the number of requests since its last reply, and the time of the newest.
+        self._unanswered: dict[int, tuple[int, float]] = {}
         self._listeners: list[Callable[[int, MemberRequest], None]] = []
         context.network.subscribe(TreeRequest, self._receive_request)
         context.network.subscribe(TreeReply, self._receive_reply)
@@ -61,6 +65,19 @@ class MemberCalls:
         """Return whether every member in the tree of this site's call has answered."""
         return (self._context.site, call_id) not in self._calls
 
+    def reset_link(self, neighbor: int) -> None:
+        """A new connection has an empty queue."""
+        self._unanswered.pop(neighbor, None)
+
+    def _reserve_link(self, neighbor: int) -> bool:
+        """Return whether `neighbor` may get another witness request, and count it if so."""
+        now = self._context.get_time()
+        count, sent_at = self._unanswered.get(neighbor, (0, now))
+        if count >= MAX_UNANSWERED_COUNT and now - sent_at < timeouts.SILENT_CHILD_INTERVAL_S:
+            return False
+        self._unanswered[neighbor] = count + 1, now
+        return True
+
     def _start_call(self, output: CallMembers) -> None:
         context = self._context
         priorities = dict.fromkeys(sorted(context.topology.get_view().reachable), CONTROL_PRIORITY)
@@ -71,12 +88,14 @@ class MemberCalls:
         context, caller, request = self._context, message.caller, message.request
         if (key := (caller, request.call_id)) in self._calls:
             return
-        children = {branch.site for branch in message.branches}
-        reply_type = WitnessReply if isinstance(request, WitnessRequest) else ReplacementReply
+        is_round = isinstance(request, WitnessRequest)
+        branches = [x for x in message.branches if not is_round or self._reserve_link(x.site)]
+        children = {branch.site for branch in branches}
+        reply_type = WitnessReply if is_round else ReplacementReply
         self._calls[key] = _Call(origin, {context.site, *children}, reply_type(request.call_id))
         if len(self._calls) > MAX_OPEN_CALL_COUNT:
             del self._calls[next(iter(self._calls))]
-        for branch in message.branches:
+        for branch in branches:
             forwarded = TreeRequest(caller, branch.children, request)
             context.network.send_to_neighbors([branch.site], forwarded)
         self._replica.apply_input(Receive(caller, request))
@@ -88,6 +107,7 @@ class MemberCalls:
 
     def _receive_reply(self, origin: int, message: TreeReply) -> None:
         context, key = self._context, (message.caller, message.reply.call_id)
+        self._unanswered.pop(origin, None)
         if (call := self._calls.get(key)) is None:
             return
         if message.caller == context.site:

@@ -88,6 +88,7 @@ class Replacer:
             has_answers = all(members <= view.reachable for members in memberships)
         is_possible = (
             has_answers
+            and has_replacement_quorum([view.members], view.reachable)
             and self._context.site in view.durable
             and len(view.durable) >= get_quorum_size(get_committee_size(len(view.members)))
             and can_answer_call(state, replica.environment)
