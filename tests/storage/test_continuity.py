@@ -235,8 +235,10 @@ def remove_fingerprint(state):
 @pytest.mark.parametrize("has_fingerprint", [True, False])
 def test_copies_of_a_directory_without_a_run_are_restores(tmp_path, has_fingerprint):
     state = tmp_path / "state"
-    ensure_store_id(state)
-    if not has_fingerprint:
+    if has_fingerprint:
+        ensure_store_id(state)
+    else:
+        StateDirectory(state).close()
         remove_fingerprint(state)
     run_shell(state, "cp -a state with_times && cp -r state without_times && chmod -R g+r state")
     for name in ("with_times", "without_times"):
@@ -244,7 +246,8 @@ def test_copies_of_a_directory_without_a_run_are_restores(tmp_path, has_fingerpr
         ensure_store_id(tmp_path / name)
         assert get_continuity(tmp_path / name) is Continuity.RESTORED
     if get_birth_time_ns(state):
-        assert get_continuity(state) is Continuity.REBOOTED
+        expected = Continuity.CONTINUOUS if has_fingerprint else Continuity.REBOOTED
+        assert get_continuity(state) is expected
 
 
 @pytest.mark.parametrize("is_rebooted", [False, True])
