@@ -136,13 +136,13 @@ def measure_pair_loss(arguments, seed):
     return [outage | {"lost_acceptors": acceptor_count, "read_s": min(read_times, default=None)}]
 
 
-def shrink_connected(simulation, kept_sites, count):
+def shrink_connected(simulation, kept_sites, count, dropped_sites=()):
     """Return `count` connected sites, or as few as possible, that include `kept_sites`."""
     sites = set(simulation.hosts)
     pairs = [(str(link.a), str(link.b)) for link in simulation.manifest.links]
     candidates = sorted(sites - kept_sites)
     simulation.random.shuffle(candidates)
-    for site in candidates * 4:
+    for site in [*sorted(dropped_sites), *candidates] * 4:
         if len(sites) > count and len(find_components([*map(str, sites - {site})], pairs)) == 1:
             sites.discard(site)
     return sites
@@ -160,10 +160,11 @@ def measure_images(arguments, seed):
     saved_count = len(checker.saved) + 8
     if not loop.run_until(lambda: len(checker.saved) >= saved_count, 120):
         raise RuntimeError(f"{len(witnesses)} members saved fewer than 8 updates")
-    receiver = next(reversed(checker.saved.values())).next_holder.site
-    kept_sites = sites - witnesses | acceptors | {receiver}
-    answering = shrink_connected(simulation, kept_sites, get_answer_count(len(sites)))
-    restored = answering & witnesses - {receiver}
+    # A certificate could expose the image of an acceptor, so the others stay off.
+    intact, *absent = (voter.site for voter in checker.chosen[-1].acceptors)
+    kept_sites, count = sites - witnesses | {intact}, get_answer_count(len(sites))
+    answering = shrink_connected(simulation, kept_sites, count, absent)
+    restored = answering & witnesses - {intact}
     for machine in machines:
         simulation.stop_site(machine.site, is_silent=True)
         if machine.site in restored:
@@ -172,8 +173,7 @@ def measure_images(arguments, seed):
     for site in sorted(answering):
         simulation.start_site(site)
     saved_count, start = len(checker.saved), loop.now
-    # A certificate can expose an acceptor's image, and its site then counts only after a round.
-    needs_others = not loop.run_until(lambda: len(checker.saved) > saved_count, OUTAGE_S)
+    needs_others = not loop.run_until(lambda: len(checker.saved) > saved_count, 2 * OUTAGE_S)
     for site in sorted(sites):
         simulation.start_site(site)
     has_resumed = loop.run_until(lambda: len(checker.saved) > saved_count, 120)

@@ -22,12 +22,12 @@ def test_superseded_resumer_reports_missing_weights():
         simulation.checker.survivors.reset_site(site, disk)
     simulation.restore_sites(restored, simulation.create_backups(), "file_copy")
     simulation.start_sites(simulation.sites)
-    # After this restart, a second resumer's turn begins during the first one's second attempt.
-    simulation.loop.run_for(10)
-    first_resumer, resumers = simulation.list_acceptors()[0], set()
-    simulation.stop_sites([first_resumer])
-    simulation.start_site(first_resumer)
+    # A second resumer stands while the first cannot write, and then the first stands again.
     simulation.loop.run_for(5)
+    first_resumer, resumers = min(witnesses, key=simulation.list_acceptors().index), set()
+    simulation.machines[first_resumer].disk.is_full = True
+    simulation.loop.run_for(8)
+    simulation.machines[first_resumer].disk.is_full = False
 
     def record_resumer(now, site, event, fields):
         if event == "resumption_started":

@@ -44,6 +44,11 @@ class SimulatedAuthority:
         training = replace(manifest.training, lookahead_depth=depth)
         self._push_manifest(replace(manifest, training=training))
 
+    def set_epsilon(self, epsilon: float) -> None:
+        manifest = self._simulation.manifest
+        privacy = replace(manifest.training.privacy, epsilon=epsilon)
+        self._push_manifest(replace(manifest, training=replace(manifest.training, privacy=privacy)))
+
     def remove_site(self, site: int) -> bool:
         """Remove `site`, unless half would be gone or the others would not stay connected."""
         simulation = self._simulation

@@ -12,6 +12,7 @@ from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.testbed.simulator.stalls import (
     find_false_pause,
     find_largest_component,
+    is_budget_spent,
     list_stale_sites,
 )
 from parallax_walk.testbed.simulator.thresholds import list_members, list_memberships
@@ -46,7 +47,12 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
         if simulation.manifest.walk.policy != "sweep" or not healthy:
             is_done = checker.history.witnessed.step >= start.step + BASELINE_UPDATE_COUNT
             return [] if is_done else sorted(connected)
-        return [site for site in healthy if checker.last_update_positions[site] <= start.position]
+        return [
+            site
+            for site in healthy
+            if checker.last_update_positions[site] <= start.position
+            and not is_budget_spent(simulation, site)
+        ]
 
     progress = (start.step, loop.now)
     while (unvisited := list_unvisited()) and not checker.is_exempt:

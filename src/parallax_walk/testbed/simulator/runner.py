@@ -41,6 +41,8 @@ class SimulationResult(msgspec.Struct, frozen=True):
     regeneration_count: int
     replacement_count: int
     read_count: int
+    private_release_count: int
+    declaration_count: int
     fault_counts: dict[str, int]
     # The values of `lookahead_depth` under which an update was proposed.
     lookahead_depths: list[str]
@@ -77,7 +79,7 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         seed=schedule.seed,
         site_count=len(simulation.machines),
         violation=violation,
-        is_exempt=simulation.checker.exemption_count > 0,
+        is_exempt=simulation.checker.exemption_count + simulation.budgets.exemption_count > 0,
         pause_causes=pause_causes,
         recovery_counts=dict(injector.authority.recovery_counts),
         head_hash=head.hash.hex(),
@@ -85,6 +87,8 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         regeneration_count=head.epoch,
         replacement_count=simulation.event_counts["committee_replaced"],
         read_count=simulation.event_counts["read"],
+        private_release_count=sum(item.total() for item in simulation.budgets.releases.values()),
+        declaration_count=simulation.budgets.declaration_count,
         fault_counts=dict(injector.fired_counts),
         lookahead_depths=sorted(map(str, coverage.lookahead_depths)),
         has_large_manifest=schedule.manifest_size >= LARGE_MANIFEST_SIZE
@@ -130,6 +134,8 @@ def summarize_results(results: Iterable[SimulationResult]) -> dict[str, Any]:
             regenerations=result.regeneration_count,
             replacements=result.replacement_count,
             reads=result.read_count,
+            private_releases=result.private_release_count,
+            declarations=result.declaration_count,
             simulated_s=round(result.simulated_s),
             cpu_ms=round(1000 * result.cpu_s),
         )

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Placement, Policy, WalkSettings
 from parallax_walk.config.model import MAX_LOOKAHEAD_DEPTH, LookaheadDepth, TrainingSettings
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
 
 # Small networks are drawn more often: their committees overlap every fault, and they cost less.
@@ -27,6 +28,12 @@ LARGE_PARAMETER_COUNT, LARGE_DIFF_MBIT = 60_000, 0.1
 # Acceptors get every diff, so only larger networks have sites that do without.
 SLOW_LINK_SITE_COUNTS = range(9, 21)
 MIN_SLOW_UPLINK_MBIT_S = 1.0
+# With few planned visits, the sites of a fast schedule spend their whole budgets.
+PRIVACY_WEIGHTS = {
+    PrivacySettings(): 6,
+    PrivacySettings(planned_visit_count=40): 2,
+    PrivacySettings(enabled=False): 2,
+}
 
 FaultKind = Literal[
     "kill",
@@ -154,11 +161,16 @@ class Schedule(msgspec.Struct, frozen=True):
     lookahead_changes: tuple[tuple[float, LookaheadDepth], ...] = ()
     # The sites that get a new container at every restart, which looks like a reboot.
     container_sites: frozenset[int] = frozenset()
+    privacy: PrivacySettings = PrivacySettings()
+    # The times at which the authority sets another epsilon, and those values.
+    epsilon_changes: tuple[tuple[float, float], ...] = ()
 
     @property
     def training(self) -> TrainingSettings:
         return TrainingSettings(
-            lookahead_depth=self.lookahead_depth, delay_tolerance=self.delay_tolerance
+            lookahead_depth=self.lookahead_depth,
+            delay_tolerance=self.delay_tolerance,
+            privacy=self.privacy,
         )
 
     @property
@@ -213,6 +225,7 @@ def draw_schedule(
     if has_fleet_faults:
         faults = _add_fleet_faults(fleet, faults, duration_s)
     container_share = 0 if kinds else fleet.choice([0, 0, 0, 0.3, 1])
+    privacy = Random(f"privacy {seed}")
     schedule = Schedule(
         seed,
         scenario,
@@ -230,7 +243,15 @@ def draw_schedule(
             for _ in range(lookahead.randrange(3) if has_lookahead else 0)
         ),
         container_sites=frozenset(s for s in range(site_count) if fleet.random() < container_share),
+        epsilon_changes=tuple(
+            (privacy.uniform(0, duration_s), privacy.choice([7.0, 12.0]))
+            for _ in range(privacy.random() < 0.1)
+        ),
     )
+    [settings] = privacy.choices(list(PRIVACY_WEIGHTS), list(PRIVACY_WEIGHTS.values()))
+    depths = schedule.lookahead_depth, *dict(schedule.lookahead_changes).values()
+    if settings.enabled or "auto" not in depths:
+        schedule = replace(schedule, privacy=settings)
     if (
         schedule.lookahead_depth
         and site_count in SLOW_LINK_SITE_COUNTS

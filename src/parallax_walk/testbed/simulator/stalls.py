@@ -13,6 +13,10 @@ from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.history import can_prove_ancestor
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.testbed.simulator.thresholds import list_members
+from parallax_walk.training.privacy.accountant import create_filter
+
+# A site stops once less than half a visit's cost is left.
+MIN_SPENT_SHARE = 0.98
 
 
 def find_largest_component(simulation: Simulation, failed_sites: set[int]) -> set[int]:
@@ -53,6 +57,14 @@ def list_stale_sites(simulation: Simulation, connected: set[int]) -> list[int]:
     ]
 
 
+def is_budget_spent(simulation: Simulation, site: int) -> bool:
+    host, settings = simulation.hosts[site], simulation.manifest.training.privacy
+    if host.trainer.is_ready():
+        return False
+    limit = create_filter(settings.epsilon, settings.delta).limit
+    return host.budget.get_spent_cost("training", settings) >= MIN_SPENT_SHARE * limit
+
+
 def is_stale_site_pause(pause: Pause) -> bool:
     """Return whether `pause` asks for an empty state directory, and not for absent sites."""
     return pause.cause is PauseCause.NOT_CAUGHT_UP and not pause.sites
@@ -76,7 +88,11 @@ def _is_true(simulation: Simulation, connected: set[int], site: int, pause: Paus
         case PauseCause.NO_WEIGHTS:
             return _are_weights_missing(simulation, connected)
         case PauseCause.NO_TRAINER | PauseCause.SKIPPED_VISITS:
-            trainable = [site for site in writable if not machines[site].is_trainer_hung]
+            trainable = [
+                site
+                for site in writable
+                if not (machines[site].is_trainer_hung or is_budget_spent(simulation, site))
+            ]
             return 2 * len(trainable) <= (0 if anchor.has_walk_started else len(members))
         case PauseCause.NEEDS_RECOVERY:
             if simulation.manifest.generation > anchor.generation:
