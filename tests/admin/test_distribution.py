@@ -47,6 +47,14 @@ def test_push_refuses_removals_that_can_break_the_quorum(authority):
             check_push_safety(current, manifest, RUNNING, sites)
 
 
+def test_push_refuses_a_removal_that_too_few_of_the_current_members_could_witness(authority):
+    current, down = authority.load_manifest(), ("s8", "s9", "s10", "s11")
+    fewer = functools.reduce(changes.remove_site, (*down, "s7"), current)
+    check_push_safety(current, fewer, RUNNING, list_sites(*down))
+    with pytest.raises(ConfigurationError, match="7 of the 12 current members must store"):
+        check_push_safety(current, changes.remove_site(fewer, "s6"), RUNNING, list_sites(*down))
+
+
 def test_push_refuses_any_removal_from_four_acceptors_even_while_paused(authority):
     current = authority.load_manifest()
     status = SimpleNamespace(

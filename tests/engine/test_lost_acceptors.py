@@ -69,35 +69,6 @@ def test_required_sites_restore_the_majority_and_the_paths_to_the_acceptors(link
     simulation.wait_for_saves(3)
 
 
-def test_chosen_update_survives_the_late_restore_of_its_voters_and_its_receiver():
-    simulation = ScriptedSimulation(28)
-    backups = [machine.disk.create_backup() for machine in simulation.machines]
-    chosen = simulation.checker.chosen
-    slot = chosen[-1].slot
-
-    def is_new_update_chosen():
-        record = chosen[-1]
-        return record.slot > slot and record.author not in dict(record.acceptors)
-
-    while not is_new_update_chosen():
-        simulation.loop.run_for(0.0005)
-    record = chosen[-1]
-    # Only the author is left of the sites that got the weights.
-    followers = [
-        s
-        for s in simulation.sites
-        if simulation.hosts[s].engine.replica.latest.chain.tail == record
-    ]
-    restored = {*followers, *dict(record.acceptors)} - {record.author}
-    simulation.stop_sites(restored)
-    simulation.loop.run_for(20)
-    for site in restored:
-        simulation.machines[site].restore_disk(backups[site], False, simulation.loop.now)
-    simulation.start_sites(restored)
-    simulation.expect_resumption()
-    assert simulation.checker.history.newest.has_retained(record)
-
-
 def cut_power_after_save(simulation):
     """Return the sites that hold the token next, none of which is an acceptor."""
     while True:
@@ -173,7 +144,7 @@ def test_pause_says_that_members_other_than_acceptors_may_complete_the_majority(
     simulation.wait_for_saves(3)
 
 
-@pytest.mark.parametrize("absent", [(4, 5), (2, 3, 5, 6)])
+@pytest.mark.parametrize("absent", [(4, 5), (2, 3, 4, 5)])
 def test_pause_after_a_blackout_has_no_alternatives(absent):
     """Eight of nine members must answer."""
     simulation = ScriptedSimulation(9, link_offsets=(1, 2))

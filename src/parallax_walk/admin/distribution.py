@@ -13,6 +13,7 @@ from parallax_walk.config.recovery_histories import get_active_order
 from parallax_walk.config.signed_manifest import decode_unverified_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.forks import has_same_election
+from parallax_walk.protocol.quorums import get_witness_quorum_size
 from parallax_walk.protocol.records import Kind, Record, get_quorum_size
 from parallax_walk.serving.client import Client
 from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
@@ -258,6 +259,14 @@ def check_push_safety(
             f"manifest {manifest.serial} removes {', '.join(sorted(removed_ids))}, but the "
             f"acceptors can lose only {spare_count} and keep their quorum; {remedy}. After "
             f"--force, the walk may need `parallax recover`{voting_advice}"
+        )
+    witness_count = get_witness_quorum_size(member_count)
+    if all_removed_ids and len(reachable_ids - removed_ids) < witness_count:
+        raise ConfigurationError(
+            f"manifest {manifest.serial} removes {', '.join(sorted(all_removed_ids))}, but "
+            f"{witness_count} of the {member_count} current members must store that change, and "
+            f"only {len(reachable_ids - removed_ids)} would remain; start the sites that are down, "
+            "or remove those first. After --force, the walk may need `parallax recover`"
         )
     new_member_count = sum(not site.removed for site in manifest.sites)
     rekeyed_ids = reachable_ids & all_rekeyed_ids
