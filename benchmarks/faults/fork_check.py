@@ -2,7 +2,7 @@
 
     python -m benchmarks.faults.fork_check --keep intact --longer restored --output fork-run
 
-All sites but two are restored from disk images that predate the first start, and begin a second
+All sites but two are restored from disk images, far more than the limit, and begin a second
 history. When the two return, every site must raise the alarm, and `parallax recover` must keep the
 chosen history. Otherwise it exits with 1.
 """
@@ -32,16 +32,6 @@ SHORT_SAVE_COUNT, LONG_SAVE_COUNT = 20, 60
 READ_ROUTES = ("/readyz", "/v1/versions/0/adapter.zip")
 
 
-class ImagedCluster(CheckedCluster):
-    """Stores a disk image of each state directory before its node's first start."""
-
-    async def start_node(self, site_id: str) -> None:
-        image_directory = get_backup_directory(self, site_id) / "state"
-        if not image_directory.exists():
-            shutil.copytree(self.get_state_directory(site_id), image_directory)
-        await super().start_node(site_id)
-
-
 async def wait_for_saves(cluster: CheckedCluster, count: int) -> None:
     expected_count = cluster.saved_count + count
     await cluster.wait_until(lambda: cluster.saved_count >= expected_count, f"{count} saves")
@@ -53,6 +43,12 @@ async def create_fork(cluster: CheckedCluster, longer_side: str) -> dict[str, li
     intact = [site for site in cluster.members if site not in cluster.acceptors][:INTACT_SITE_COUNT]
     restored = [site for site in cluster.members if site not in intact]
     save_counts = dict.fromkeys(SIDES, SHORT_SAVE_COUNT) | {longer_side: LONG_SAVE_COUNT}
+    # Images from different moments would expose each other's lost votes.
+    await asyncio.gather(*map(cluster.kill_node, cluster.members))
+    for site_id in restored:
+        image_directory = get_backup_directory(cluster, site_id) / "state"
+        shutil.copytree(cluster.get_state_directory(site_id), image_directory)
+    await asyncio.gather(*map(cluster.ensure_running, cluster.members))
     await wait_for_saves(cluster, save_counts["intact"])
     await asyncio.gather(*map(cluster.kill_node, cluster.members))
     for site_id in intact:
@@ -88,9 +84,7 @@ async def check_alarms(cluster: CheckedCluster) -> None:
 
 async def check_fork(arguments: argparse.Namespace, history: History) -> None:
     scenario = create_checked_scenario(1, SITE_COUNT, False)
-    # The testbed's default `start_site_count` is all sites, which the restored side cannot reach.
-    walk_overrides = {"start_site_count": SITE_COUNT - INTACT_SITE_COUNT}
-    cluster = ImagedCluster(scenario, arguments.output, history, walk_overrides=walk_overrides)
+    cluster = CheckedCluster(scenario, arguments.output, history)
     with cluster.log.append_to_file(arguments.output / "log.jsonl"):
         async with cluster:
             sides = await create_fork(cluster, arguments.longer)

@@ -64,15 +64,15 @@ async def run_blackout(
         await cluster.ensure_running(site_id)
         await asyncio.sleep(interval_s)
     if random.random() < 0.5:
-        await interrupt_resumption(cluster, random)
+        await interrupt_replacement(cluster, random)
     await resume_by_status(cluster, random)
 
 
-async def interrupt_resumption(cluster: CheckedCluster, random: Random) -> None:
-    """Reboot some sites again, just after a resumption starts or after three seconds."""
+async def interrupt_replacement(cluster: CheckedCluster, random: Random) -> None:
+    """Reboot some sites again, just after a replacement starts or after six seconds."""
     with suppress(ClusterError):
         await cluster.wait_for_event(
-            "resumption_started", timeout_s=3, start_index=len(cluster.events)
+            "replacement_started", timeout_s=6, start_index=len(cluster.events)
         )
     await asyncio.sleep(random.uniform(0, 0.15))
     running = list(filter(cluster.is_node_running, cluster.members))
