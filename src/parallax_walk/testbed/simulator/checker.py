@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import msgspec
 
@@ -22,10 +22,8 @@ from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.survivors import SurvivorChecker
 from parallax_walk.testbed.simulator.thresholds import list_members
 from parallax_walk.testbed.simulator.witnesses import WitnessChecker
+from parallax_walk.testbed.simulator.world import World
 from parallax_walk.walk.bounds import get_max_gap_updates
-
-if TYPE_CHECKING:
-    from parallax_walk.testbed.simulator.simulation import Simulation
 
 _VOTE_DECODER = msgspec.msgpack.Decoder(tuple[str, bytes, Ballot])
 _STATE_DECODER = msgspec.msgpack.Decoder(AcceptorState)
@@ -52,11 +50,12 @@ def has_synced_weights(
 class Checker:
     """A record is chosen once a quorum has signed it, even if no site collects the votes."""
 
-    def __init__(self, simulation: "Simulation") -> None:
-        manifest, site_count = simulation.manifest, len(simulation.all_sites)
+    def __init__(self, simulation: World, hosts: Mapping[int, SimulatedHost]) -> None:
+        manifest, site_count = simulation.manifest, len(simulation.schedule.scenario.sites)
         self._simulation = simulation
+        self._hosts = hosts
         self.history = History(manifest, simulation.initial_weights)
-        self.eligibility = Eligibility(simulation)
+        self.eligibility = Eligibility(simulation, hosts)
         self.survivors = SurvivorChecker(self.history)
         self.witnesses = WitnessChecker(self.history, simulation.machines, simulation.manifests)
         # Set from a conflict after too many unnoticed rollbacks until the next recovery.
@@ -219,7 +218,7 @@ class Checker:
         self, site: int, version: Version, min_step: int | None, seen_publications: Sequence[Record]
     ) -> None:
         """Without `min_step`, the bound is `seen_publications` as of the start of the read."""
-        anchor = self._simulation.hosts[site].engine.replica.anchor
+        anchor = self._hosts[site].engine.replica.anchor
         generation, branches = anchor.generation, self.history.list_branches(anchor)
         publication = next(filter(None, (item.published.get(version) for item in branches)), None)
         if publication is None:

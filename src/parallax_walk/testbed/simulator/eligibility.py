@@ -2,14 +2,12 @@
 
 import math
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 from parallax_walk.testbed.simulator.host import SimulatedHost
+from parallax_walk.testbed.simulator.world import World
 from parallax_walk.walk.state import decode_walk_state
 from parallax_walk.walk.view import NetworkView
-
-if TYPE_CHECKING:
-    from parallax_walk.testbed.simulator.simulation import Simulation
 
 # The limits of docs/walk.md. They are not imported, so that a change of the engine's is noticed.
 PENALTY_ROUND_COUNTS = (0, 8, 64, 512)
@@ -35,8 +33,9 @@ class Failures(NamedTuple):
 
 
 class Eligibility:
-    def __init__(self, simulation: "Simulation") -> None:
+    def __init__(self, simulation: World, hosts: Mapping[int, SimulatedHost]) -> None:
         self._simulation = simulation
+        self._hosts = hosts
         # By boot id.
         self._failures: dict[int, Failures] = {}
         self._turn_started_at: dict[int, float] = {}
@@ -70,7 +69,7 @@ class Eligibility:
 
     def has_penalty(self, site: int) -> bool:
         """Return whether repeated failures entitle the walk to leave `site` out."""
-        host = self._simulation.hosts[site]
+        host = self._hosts[site]
         count, walk_round, _, penalty_ends_at, *_ = self._failures.get(host.boot_id, Failures())
         return (
             count > 1
@@ -95,13 +94,13 @@ class Eligibility:
 
     def _is_impaired(self, site: int) -> bool:
         """Return whether a slow disk, a suspension or an outage may keep `site` off the route."""
-        slow_until = self._simulation.hosts[site].disk_slow_until
+        slow_until = self._hosts[site].disk_slow_until
         outage_ended_at = self._simulation.links.outage_ended_at.get(site, -math.inf)
         healthy_since = max(self._resumed_at.get(site, -math.inf), slow_until, outage_ended_at)
         return self._simulation.loop.now - healthy_since <= STABLE_RUN_S
 
     def _is_withheld(self, site: int) -> bool:
-        host = self._simulation.hosts[site]
+        host = self._hosts[site]
         return (
             host.is_running
             and host.trainer.is_ready()

@@ -2,17 +2,14 @@
 
 from collections import Counter
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
 
 from parallax_walk.adapter.update import apply_update
+from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Ballot, Kind, Record, Version, Voter
 from parallax_walk.testbed.checks.checker import check_ancestor, check_chain
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.trainer import create_update
-
-if TYPE_CHECKING:
-    from parallax_walk.adapter.weights import Weights
 
 
 def get_required_vote_count(committee: Sequence[Voter]) -> int:
@@ -29,7 +26,7 @@ def can_prove_ancestor(record: Record, slot: int) -> bool:
 class Lineage:
     """One chain from genesis. `records` is indexed by slot."""
 
-    def __init__(self, genesis: Record, weights: dict[bytes, "Weights"]) -> None:
+    def __init__(self, genesis: Record, weights: dict[bytes, Weights]) -> None:
         """`weights` is shared by all lineages, because an order can name an abandoned version."""
         self.records = [genesis]
         # Each published version, with the record that published it.
@@ -97,7 +94,7 @@ class History:
     unwitnessed end of a line. Only an exempt conflict gives a generation two `witnessed_heads`.
     """
 
-    def __init__(self, manifest: Manifest, initial_weights: "Weights") -> None:
+    def __init__(self, manifest: Manifest, initial_weights: Weights) -> None:
         self.proposed: dict[bytes, Record] = {manifest.genesis.hash: manifest.genesis}
         self.rollbacks: dict[int, Version] = {}
         self._weights = {manifest.genesis.weights_hash: initial_weights}

@@ -2,20 +2,19 @@
 
 from collections import deque
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.events import Event
-from parallax_walk.engine.site import SiteEngine
+from parallax_walk.engine.host import Evaluator, Trainer
 from parallax_walk.errors import ParallaxError
+from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.protocol.steps import EPOCH_UNIX_TIME
-from parallax_walk.testbed.simulator.evaluator import SimulatedEvaluator
-from parallax_walk.testbed.simulator.event_loop import Process, ProcessCrash
-from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
-
-if TYPE_CHECKING:
-    from parallax_walk.testbed.simulator.machine import Machine
-    from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.event_loop import ProcessCrash
+from parallax_walk.testbed.simulator.links import LinkedProcess
+from parallax_walk.testbed.simulator.machine import Machine
+from parallax_walk.testbed.simulator.world import World
+from parallax_walk.training.privacy.budget import PrivacyBudget
 
 DISK_LATENCY_RANGE_S = (0.0002, 0.003)
 COMPUTE_S_PER_PARAMETER = 2e-9
@@ -28,10 +27,16 @@ def _call_function(function: Callable[[], Any]) -> Any:
         return error
 
 
-class SimulatedHost(Process):
+class SimulatedHost(LinkedProcess):
     """Also its own clock, disk and signer, which share the process's crash points."""
 
-    def __init__(self, simulation: "Simulation", machine: "Machine") -> None:
+    # These and the engine need the host, so `Simulation.start_site` adds them.
+    trainer: Trainer
+    evaluator: Evaluator
+    budget: PrivacyBudget
+    budget_backup: BudgetBackup
+
+    def __init__(self, simulation: World, machine: Machine) -> None:
         super().__init__()
         self.site = machine.site
         self.store = machine.disk
@@ -45,16 +50,6 @@ class SimulatedHost(Process):
         self._random = simulation.random
         self.disk_slow_until = float("-inf")
         self._io_jobs: deque[tuple[Callable[[], Any], Callable[[Any], None]]] = deque()
-        self.trainer = SimulatedTrainer(simulation, machine, self)
-        self.evaluator = SimulatedEvaluator(simulation, self)
-        self.engine = SiteEngine(
-            self,
-            simulation.get_site_id(self.site),
-            machine.signed_manifest,
-            simulation.schedule.retained_version_count,
-        )
-        self.budget, self.budget_backup = simulation.budgets.open_budget(self)
-        self._set_permitted_neighbors(self.engine.context.manifest)
 
     def get_time(self) -> float:
         return self._loop.now * self._machine.clock_rate + self.clock_offset_s
@@ -84,7 +79,7 @@ class SimulatedHost(Process):
         self._simulation.record_event(self.site, event.name, event.get_fields())
 
     def sign(self, data: bytes) -> bytes:
-        self._simulation.checker.check_vote(self, data)
+        self._simulation.record_signature(self.site, data)
         return self._compute_signature(
             self._simulation.manifest.sites[self.site].public_keys[-1], data
         )
@@ -96,7 +91,7 @@ class SimulatedHost(Process):
         return self._simulation.manifests[signed_manifest]
 
     def apply_manifest(self, manifest: Manifest) -> None:
-        self._set_permitted_neighbors(manifest)
+        self.set_permitted_neighbors(manifest)
         self._simulation.links.update_site(self.site)
 
     @staticmethod
@@ -104,7 +99,7 @@ class SimulatedHost(Process):
         """Return a stand-in of the size of an Ed25519 signature."""
         return public_key + data[-60:]
 
-    def _set_permitted_neighbors(self, manifest: Manifest) -> None:
+    def set_permitted_neighbors(self, manifest: Manifest) -> None:
         self.permitted_neighbors = {
             neighbor
             for neighbor in self._simulation.links.endpoints[self.site]

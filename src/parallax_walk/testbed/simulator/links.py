@@ -3,12 +3,13 @@
 A silent cut holds frames back, as TCP does, until it heals or the connection times out.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from heapq import heappop, heappush
 from itertools import count
 from random import Random
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
+from parallax_walk.engine.site import SiteEngine
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.liveness import (
     BASE_TIMEOUT_S,
@@ -16,11 +17,8 @@ from parallax_walk.overlay.liveness import (
     MIN_OUTAGE_S,
     TICK_INTERVAL_S,
 )
-from parallax_walk.testbed.simulator.event_loop import EventLoop
+from parallax_walk.testbed.simulator.event_loop import EventLoop, Process
 from parallax_walk.walk.view import Edge, NetworkView
-
-if TYPE_CHECKING:
-    from parallax_walk.testbed.simulator.host import SimulatedHost
 
 MIN_DELAY_S = 0.0001
 MAX_REDIAL_DELAY_S = 1.0
@@ -37,6 +35,11 @@ class MessageFaults(NamedTuple):
     max_delay_s: float
 
 
+class LinkedProcess(Process):
+    engine: SiteEngine
+    permitted_neighbors: set[int]
+
+
 class Endpoint:
     """One site's end of a link, and the direction in which it sends."""
 
@@ -48,7 +51,7 @@ class Endpoint:
         self.bytes_per_s = edge.bytes_per_s
         self.connection_id: int | None = None
         # The process that this end is connected to, if `connection_id` is set.
-        self.host: SimulatedHost | None = None
+        self.host: LinkedProcess | None = None
         self.cut_count = 0
         self.held_frames: list[tuple[int, bytes]] = []
         self.bulk_queue: list[tuple[int, int, bytes]] = []
@@ -58,14 +61,16 @@ class Endpoint:
 
 
 class SimulatedLinks:
-    def __init__(self, loop: EventLoop, view: NetworkView, random: Random) -> None:
+    def __init__(
+        self, loop: EventLoop, view: NetworkView, random: Random, hosts: Mapping[int, LinkedProcess]
+    ) -> None:
         self._loop = loop
         self._random = random
         self._uplinks = view.uplink_bytes_per_s
         self._ids = count()
         self._egress_idle_at = [0.0] * len(view.edges)
         self._ingress_idle_at = [0.0] * len(view.edges)
-        self.hosts: dict[int, SimulatedHost] = {}
+        self.hosts = hosts
         self.message_faults: dict[int, MessageFaults] = {}
         self.sent_bytes = 0
         # By site: since when no link works in both directions, and when its last outage ended.

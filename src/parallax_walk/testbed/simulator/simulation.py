@@ -12,17 +12,20 @@ from msgspec.structs import replace
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Link, Manifest, Site
 from parallax_walk.config.model import ModelSpec, TensorSpec
+from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ReadRefusedError
 from parallax_walk.protocol.records import Version, Voter, create_genesis_record
 from parallax_walk.testbed.scenario import Scenario
 from parallax_walk.testbed.simulator.budgets import SimulatedBudgets
 from parallax_walk.testbed.simulator.checker import Checker
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
+from parallax_walk.testbed.simulator.evaluator import SimulatedEvaluator
 from parallax_walk.testbed.simulator.event_loop import EventLoop
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.links import SimulatedLinks
 from parallax_walk.testbed.simulator.machine import Machine
 from parallax_walk.testbed.simulator.schedule import Schedule
+from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
 from parallax_walk.walk.placement import choose_initial_acceptors
 from parallax_walk.walk.static_view import create_static_view
 
@@ -45,10 +48,10 @@ class Simulation:
         self.static_view = create_static_view(
             replace(self.manifest, sites=self.all_sites, links=self.all_links)
         )
-        self.links = SimulatedLinks(self.loop, self.static_view, random)
-        self.hosts = self.links.hosts
-        self.budgets = SimulatedBudgets(self)
-        self.checker = Checker(self)
+        self.hosts: dict[int, SimulatedHost] = {}
+        self.links = SimulatedLinks(self.loop, self.static_view, random, self.hosts)
+        self.checker = Checker(self, self.hosts)
+        self.budgets = SimulatedBudgets(self.checker.witnesses.is_conflict_exempt)
         self._reader_steps = [0] * schedule.scenario.readers.count
 
     def start(self) -> None:
@@ -97,6 +100,9 @@ class Simulation:
             listener(self.loop.now, site, event, fields)
         self.checker.check_event(self.hosts[site], event, fields)
 
+    def record_signature(self, site: int, data: bytes) -> None:
+        self.checker.check_vote(self.hosts[site], data)
+
     def start_site(self, site: int) -> None:
         machine = self.machines[site]
         if machine.stop_count or (site in self.hosts and self.hosts[site].is_alive):
@@ -105,7 +111,7 @@ class Simulation:
             machine.reboot()
         machine.disk.observe_batch = partial(self.checker.check_batch, site, machine.disk)
         self.checker.survivors.record_start(site, machine.disk)
-        self.hosts[site] = host = SimulatedHost(self, machine)
+        self.hosts[site] = host = self._create_host(machine)
         machine.record_start(host.boot_id, self.loop.now)
         host.engine.replica.add_commit_listener(partial(self.checker.check_commit, site))
         host.engine.replica.add_witness_listener(partial(self.checker.check_witnessed, site))
@@ -164,6 +170,16 @@ class Simulation:
 
         host = self.hosts[site]
         self.loop.call_later(0, host, host.engine.reads.resolve_version, min_step, finish_read)
+
+    def _create_host(self, machine: Machine) -> SimulatedHost:
+        host = SimulatedHost(self, machine)
+        host.trainer = SimulatedTrainer(self, machine, host, self.budgets)
+        host.evaluator = SimulatedEvaluator(self, host, self.budgets)
+        site_id, version_count = self.get_site_id(host.site), self.schedule.retained_version_count
+        host.engine = SiteEngine(host, site_id, machine.signed_manifest, version_count)
+        host.budget, host.budget_backup = self.budgets.open_budget(host)
+        host.set_permitted_neighbors(host.engine.context.manifest)
+        return host
 
     def _send_random_read(self) -> None:
         random, readers = self.random, self.schedule.scenario.readers
