@@ -3,9 +3,8 @@
 import contextlib
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -15,6 +14,7 @@ from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.protocol.records import Record
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.training.privacy.accountant import create_filter, round_significant
 from parallax_walk.training.privacy.budget import PrivacyBudget
 from parallax_walk.training.privacy.history import (
@@ -26,10 +26,6 @@ from parallax_walk.training.privacy.history import (
     compute_release_cost,
 )
 from parallax_walk.training.privacy.history_files import HistoryFiles
-
-if TYPE_CHECKING:
-    from parallax_walk.testbed.simulator.host import SimulatedHost
-    from parallax_walk.testbed.simulator.simulation import Simulation
 
 # The operator looks at a site's status at this interval.
 DECLARATION_INTERVAL_S = 5.0
@@ -76,15 +72,15 @@ class SimulatedBudget(PrivacyBudget):
 
 
 class SimulatedBudgets:
-    def __init__(self, simulation: "Simulation") -> None:
-        self._simulation = simulation
+    def __init__(self, is_conflict_exempt: Callable[[list[Record]], bool]) -> None:
+        self._is_conflict_exempt = is_conflict_exempt
         # Every result that left each site's trainer or evaluator. No restore changes this.
         self.releases: dict[int, Counter[Mechanism]] = defaultdict(Counter)
         # The witnessed records that allowed them.
         self._release_records: dict[int, set[Record]] = defaultdict(set)
         self.declaration_count = self.exemption_count = 0
 
-    def open_budget(self, host: "SimulatedHost") -> tuple[PrivacyBudget, BudgetBackup]:
+    def open_budget(self, host: SimulatedHost) -> tuple[PrivacyBudget, BudgetBackup]:
         """Call this before the engine of `host` starts."""
         budget = SimulatedBudget(host.store)
         host.call_later(DECLARATION_INTERVAL_S, lambda: self._poll_status(host, False))
@@ -98,7 +94,7 @@ class SimulatedBudgets:
         )
 
     def record_release(
-        self, host: "SimulatedHost", mechanism: Mechanism, settings: PrivacySettings
+        self, host: SimulatedHost, mechanism: Mechanism, settings: PrivacySettings
     ) -> None:
         """Raise ViolationError if the files show less than the site has truly released.
 
@@ -113,7 +109,7 @@ class SimulatedBudgets:
         cost = self.compute_true_cost(host.site, mechanism.split, accountant.order)
         if cost <= min(recorded, accountant.limit) + SHARE_TOLERANCE * accountant.limit:
             return
-        if any(self._simulation.checker.witnesses.is_conflict_exempt([item]) for item in records):
+        if any(self._is_conflict_exempt([item]) for item in records):
             self.exemption_count += 1
             del self.releases[host.site], self._release_records[host.site]
         else:
@@ -122,7 +118,7 @@ class SimulatedBudgets:
                 f"show {recorded:.6f}, and the limit is {accountant.limit:.6f}",
             )
 
-    def _poll_status(self, host: "SimulatedHost", was_unknown: bool) -> None:
+    def _poll_status(self, host: SimulatedHost, was_unknown: bool) -> None:
         """Declare the true spending if the status has asked for that twice in a row."""
         backup, anchor = host.budget_backup, host.engine.replica.anchor
         is_unknown = not backup.is_verified and bool(host.budget.files.read_history().unknown_cause)

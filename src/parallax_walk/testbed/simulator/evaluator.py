@@ -1,19 +1,16 @@
 """The stand-in for a site's evaluation of a version."""
 
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.evaluation.types import EvaluationTask
 from parallax_walk.protocol.versions import AbstentionCause, Comparison, Estimate, Measurement
-from parallax_walk.testbed.simulator.budgets import create_mechanism
+from parallax_walk.testbed.simulator.budgets import SimulatedBudgets, create_mechanism
+from parallax_walk.testbed.simulator.host import SimulatedHost
+from parallax_walk.testbed.simulator.world import World
 from parallax_walk.training.privacy.accountant import create_filter
-
-if TYPE_CHECKING:
-    from parallax_walk.testbed.simulator.host import SimulatedHost
-    from parallax_walk.testbed.simulator.simulation import Simulation
 
 DURATION_RANGE_S = (0.05, 0.5)
 BASE_LOSS = 5.0
@@ -27,7 +24,8 @@ def compute_loss(weights: Weights, site: int) -> float:
 
 
 class SimulatedEvaluator:
-    def __init__(self, simulation: "Simulation", host: "SimulatedHost") -> None:
+    def __init__(self, simulation: World, host: SimulatedHost, budgets: SimulatedBudgets) -> None:
+        self._budgets = budgets
         self._simulation = simulation
         self._host = host
         self._evaluation_id = 0
@@ -88,7 +86,7 @@ class SimulatedEvaluator:
         def finish_announcement(error: ParallaxError | None) -> None:
             if evaluation_id == self._evaluation_id:
                 if error is None:
-                    self._simulation.budgets.record_release(host, mechanism, settings)
+                    self._budgets.record_release(host, mechanism, settings)
                 callback(error or result)
 
         return backup.announce_spending(backup.restore_count, finish_announcement)

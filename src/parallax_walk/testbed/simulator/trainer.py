@@ -1,7 +1,6 @@
 """The stand-in for a site's training worker."""
 
 from functools import partial
-from typing import TYPE_CHECKING
 
 import numpy as np
 from blake3 import blake3
@@ -13,16 +12,14 @@ from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ParallaxError, PrivacyBudgetError, WorkerError
 from parallax_walk.node.trainer import PrivateVisit
 from parallax_walk.protocol.records import Visit
-from parallax_walk.testbed.simulator.budgets import create_mechanism
+from parallax_walk.testbed.simulator.budgets import SimulatedBudgets, create_mechanism
+from parallax_walk.testbed.simulator.host import SimulatedHost
+from parallax_walk.testbed.simulator.machine import Machine
+from parallax_walk.testbed.simulator.world import World
 from parallax_walk.training.privacy.history import Mechanism
 from parallax_walk.training.privacy.plan import compute_step_allowance
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.trainer_client import VisitCallback
-
-if TYPE_CHECKING:
-    from parallax_walk.testbed.simulator.host import SimulatedHost
-    from parallax_walk.testbed.simulator.machine import Machine
-    from parallax_walk.testbed.simulator.simulation import Simulation
 
 TRAINER_RESTART_S = 2.0
 # Maps a random byte to a change of -1, 0 or 1 grid steps, which codes to about 1.6 bits.
@@ -37,7 +34,10 @@ def create_update(weights: Weights, site: int, data_position: int) -> Update:
 
 
 class SimulatedTrainer:
-    def __init__(self, simulation: "Simulation", machine: "Machine", host: "SimulatedHost") -> None:
+    def __init__(
+        self, simulation: World, machine: Machine, host: SimulatedHost, budgets: SimulatedBudgets
+    ) -> None:
+        self._budgets = budgets
         self._simulation = simulation
         self._machine = machine
         self._host = host
@@ -99,7 +99,7 @@ class SimulatedTrainer:
 
         def record_release() -> None:
             if unreleased:
-                self._simulation.budgets.record_release(host, unreleased.pop(), settings)
+                self._budgets.record_release(host, unreleased.pop(), settings)
 
         def release_deltas(update: Update, ready_count: int) -> None:
             if report_deltas is not None:
