@@ -132,11 +132,12 @@ def test_doctor_counts_the_answers_that_cannot_be_trained(enrolled_site):
     add_examples(2, "p" * 300, "J45")
     add_examples(4, "Code", "J45")
     check = get_problems(enrolled_site, 0)["examples"]
-    assert check["detail"] == (
-        "of 9 answers checked: 4 trained whole; 2 trained with a shortened prompt; "
-        "3 not trained, as too long"
-    )
-    assert "training.sequence_length" in check["fix"]
+    assert check["detail"] == "Of 9 training answers checked: 4 used whole; 5 left out, as too long"
+    assert "training.sequence_length from 256: 305 admits 2, 306 admits 4" in check["fix"]
+    assert "shorten the 1 beyond the model's context" in check["fix"]
+    run_command("consortium", "set", "training.sequence_length=305")
+    shutil.copy("authority/manifest.json", enrolled_site)
+    assert "6 used whole; 3 left out" in get_problems(enrolled_site, 0)["examples"]["detail"]
 
 
 def test_doctor_reports_the_privacy_budget(enrolled_site):

@@ -7,7 +7,11 @@ import transformers
 
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.evaluation import local_scoring, scoring
-from parallax_walk.evaluation.answer_matching import match_answers
+from parallax_walk.evaluation.answer_matching import AnswerMatcher, predict_tokens
+from parallax_walk.inference.completion import Completion
+from parallax_walk.inference.generation import GenerationBatch
+from parallax_walk.inference.types import GenerationRequest
+from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.pinning import pin_model
 from parallax_walk.notes.note import PromptCompletion
 from parallax_walk.training.batches import create_example_row, stack_rows
@@ -29,9 +33,9 @@ def generate_row(scorer, prompt):
     return create_example_row(output, [index >= len(tokens) for index in range(len(output))])
 
 
-def score_units_locally(monkeypatch, scorer, units):
+def score_units_locally(monkeypatch, scorer, units, note_count=4):
     monkeypatch.setattr(local_scoring, "read_held_out_units", lambda *_: units)
-    return run_steps(local_scoring.score_local_notes(scorer, NOTES, b"hash", 40, 4))
+    return run_steps(local_scoring.score_local_notes(scorer, NOTES, b"hash", 40, note_count))
 
 
 @pytest.mark.parametrize(
@@ -80,7 +84,9 @@ def match_predictions(model, row, predicted_tokens, mode):
     logits = torch.nn.functional.one_hot(
         torch.tensor([predicted_tokens]), model.module.config.vocab_size
     )
-    return match_answers(model, batch, logits.float(), mode)[0]
+    matcher = AnswerMatcher(model.tokenizer, 40)
+    matcher.add_row(row, True, predict_tokens(model, batch, logits.float(), mode)[0])
+    return matcher.matches[0]
 
 
 @pytest.mark.parametrize("mode", ["fixed_time", "early_exit"])
@@ -103,13 +109,44 @@ def test_bans_apply_to_each_answer_of_a_conversation(tmp_path, mode, options):
         assert match_predictions(model, row, tokens[1:], mode) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="accuracy compares token ids")
-def test_other_tokens_with_the_expected_text_are_exact(tmp_path):
-    model = create_scorer(save_model(tmp_path, "llama")).model
-    tokens = {
-        model.tokenizer.decode_tokens([token]): token
-        for token in range(model.module.config.vocab_size)
-    }
-    text = next(text for text in tokens if len(text) == 2 and text.isalpha())
-    row = create_example_row([5, tokens[text], 0, 5], [False, True, True, False])
-    assert match_predictions(model, row, [tokens[text[0]], tokens[text[1]], 0], "early_exit")
+def create_spelling_scorer(directory, text):
+    """Its model answers `text` byte by byte, so `text` must repeat no pair of bytes."""
+    tokenizer = create_scorer(save_model(directory, "llama")).model.tokenizer
+    byte_tokens = {tokenizer.get_token_bytes(token): token for token in range(1, 257)}
+    tokens = [*(byte_tokens[bytes([byte])] for byte in f"]{text}".encode()), 0]
+    bias = [[tokens[max(0, end - 3) : end], 99.0] for end in range(2, len(tokens) + 1)]
+    return create_scorer(str(directory), sequence_bias=bias)
+
+
+def serve_answer(model, question):
+    request = GenerationRequest(None, [ChatMessage("user", question)], 40, temperature=0)
+    batch, text = GenerationBatch(model, [Completion(0, b"", request, model)]), ""
+    while not batch.is_finished:
+        text += "".join(chunk.text for _, chunk in batch.decode_step())
+    return text
+
+
+@pytest.mark.parametrize(
+    "answer", ["the pain 痛", "the pain 症", "the pain", "the pain 痛.", "the patient", "with"]
+)
+def test_accuracy_compares_the_served_text_whatever_its_tokens(tmp_path, monkeypatch, answer):
+    scorer, units = (
+        create_spelling_scorer(tmp_path, "the pain 痛"),
+        [[PromptCompletion("Dx", answer)]],
+    )
+    served = serve_answer(scorer.model, "Dx")
+    assert served == "the pain 痛"
+    assert len(scorer.model.tokenizer.encode_text(served)) < len(served.encode())
+    scores = run_steps(scorer.score_sample(None, scorer.encode_units(units, 40)))
+    assert scores.matches.tolist() == [answer == served]
+    local_scores = score_units_locally(monkeypatch, scorer, units, note_count=36)
+    assert (local_scores.accuracy.version, local_scores.undecided_count) == (answer == served, 0)
+
+
+def test_local_evaluation_reports_undecided_and_left_out_examples(tmp_path, monkeypatch):
+    scorer = create_spelling_scorer(tmp_path, "the pain")
+    units = [[PromptCompletion("Dx", "the pain")]] * 16 + [[PromptCompletion("x" * 99, "a")]] * 2
+    scores = score_units_locally(monkeypatch, scorer, units, note_count=18)
+    # Three batches of six rows follow the first pass, and each answer needs two.
+    assert (scores.note_count, scores.left_out_count, scores.undecided_count) == (16, 2, 10)
+    assert (scores.accuracy.version, scores.accuracy.effect) == (6 / 16, "unclear")

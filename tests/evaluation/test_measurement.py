@@ -249,7 +249,8 @@ def test_every_pinned_token_and_answer_is_scored_once(model, measure, monkeypatc
     turns = [(ChatMessage("user", "And then?"), ChatMessage("assistant", a)) for a in answers]
     measure(PLAIN, pinned_texts=(text, Conversation(sum(turns, ()))))
     expected = model.tokenizer.encode_text(text) + model.tokenizer.end_tokens
-    for answer in answers:
+    # With its whole history, the last answer exceeds the row.
+    for answer in answers[:-1]:
         expected += model.tokenizer.encode_answer(answer, "And then?", "\n")
     assert sorted(labels) == sorted(expected)
 

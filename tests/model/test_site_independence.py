@@ -56,6 +56,8 @@ def set_quantization(directory, **options):
 
 
 def test_fp8_checkpoint_is_dequantized_for_a_gpu_as_for_a_cpu(tmp_path, monkeypatch):
+    # Early releases of transformers read FP8 only if Triton is installed.
+    pytest.importorskip("transformers.integrations.finegrained_fp8")
     save_model(tmp_path, "llama")
     tensors = load_file(tmp_path / "model.safetensors")
     for name in [name for name in tensors if name.endswith("_proj.weight")]:

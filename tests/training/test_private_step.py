@@ -170,7 +170,8 @@ def test_no_sample_of_large_notes_overruns_the_reserved_time(clock, tmp_path, mo
     exchange = [{"role": role, "content": "a"} for role in ("user", "assistant")]
     records = [{"text": f"{index} {LONG_NOTE}"} for index in range(4)]
     records += [{"prompt": LONG_NOTE, "completion": "a"}, {"messages": exchange * 129}]
-    records += [{"messages": exchange * 128}]
+    # Only its first answer has a loss, because the later ones do not fit a row.
+    records += [{"messages": exchange + [exchange[0], exchange[1] | {"weight": 0}] * 127}]
     run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), "--held-out-fraction=0")
 
     def decode_slowly(data, max_size):

@@ -1,5 +1,6 @@
 """Which tokens of a supervised example are inputs, and which have a loss."""
 
+import math
 import random
 from collections import Counter
 
@@ -17,14 +18,19 @@ from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.pretrained import PretrainedTokenizer
 from parallax_walk.model.spec import create_model_spec
 from parallax_walk.model.tokenizer import ByteTokenizer
+from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.notes.note import Conversation, PromptCompletion
 from parallax_walk.training.batches import IGNORED_LABEL, create_batch, encode_note
+from parallax_walk.training.padding import PassTimer
+from parallax_walk.training.plain_trainer import PlainTrainer
 from parallax_walk.training.privacy.clipping import RowClipper
 from parallax_walk.training.supervised import list_slowest_examples
+from parallax_walk.training.trainer import VisitRequest
 from parallax_walk.training.visit import VisitState, compute_gradients
 from tests.model.checkpoints import CHAT_TEMPLATE, create_tokenizer, save_model
 from tests.training.test_clipping import clip_gradient, create_model, create_spec
 from tests.training.test_private_step import PLAN, ListCorpus, create_steps
+from tests.workers.worker_setup import SETTINGS
 
 ROLES = {"s": "system", "u": "user", "a": "assistant"}
 
@@ -189,33 +195,36 @@ def test_text_after_the_stop_token_has_no_loss(tmp_path):
     assert render_row(tokenizer, note) == ";".join(["[user]u<|end|>;[assistant]{a<|end|>}"] * 2)
 
 
-def test_long_prompt_keeps_its_ends_and_the_answer(tmp_path):
-    note = PromptCompletion("Code:" + "x" * 1_000_000 + "?", "J45")
-    text = render_row(load_tokenizer(tmp_path), note, length=40)
-    assert text.replace("x", "") == "[user]Code:?<|end|>[assistant]{J45<|end|>}"
+@pytest.mark.parametrize("filler_length", [30, 1_000_000])
+def test_answer_is_not_trained_without_the_middle_of_its_prompt(tmp_path, filler_length):
+    note = PromptCompletion(f"Code:{'x' * filler_length} asthma {'x' * filler_length}?", "J45")
+    assert render_row(load_tokenizer(tmp_path), note, length=60) == ""
+
+
+def test_visit_without_privacy_reports_the_share_of_notes_that_it_left_out(tmp_path):
+    model, settings = create_model(create_spec(tmp_path, "llama")), SETTINGS
+    notes = [PromptCompletion(f"{index}" * (99 if index < 6 else 1), "a") for index in range(8)]
+    weights = create_initial_weights(model.spec, settings)
+    request = VisitRequest(weights.values, weights.grid_step, settings, 0, 0, math.inf)
+    result = PlainTrainer(model, NoteDataset(ListCorpus(notes))).run_visit(request, PassTimer())
+    assert "75% of its notes were left out" in result.contribution.describe_steps()
 
 
 @pytest.mark.parametrize("options", [{}, {"characters_per_token": 6, "is_single_answer": True}])
-def test_answer_is_whole_or_has_no_row(tmp_path, options):
+def test_example_is_whole_or_has_no_row(tmp_path, options):
     tokenizer, generator = load_tokenizer(tmp_path), random.Random(0)
     words, row_counts = ["the", "patient", "presents", "J45", "fièvre", "痛"], Counter()
     for _ in range(200):
         question, answer = (
-            " ".join(generator.choices(words, k=generator.randint(1, count))) for count in (150, 60)
+            " ".join(generator.choices(words, k=generator.randint(1, count))) for count in (45, 25)
         )
         note = Conversation((ChatMessage("user", question), ChatMessage("assistant", answer)))
         row = encode_note(tokenizer, note, 128, 0, **options)
         labels = [label for label in row.labels if label != IGNORED_LABEL]
         row_counts[bool(labels)] += 1
-        if not labels:
-            assert len(tokenizer.encode_text(answer)) > 64
-            continue
-        assert len(row.labels) <= 128
-        assert labels == tokenizer.encode_text(answer) + tokenizer.end_tokens
-        prompt = row.tokens[: -len(labels)]
-        kept = tokenizer.decode_tokens(prompt).removeprefix("[user]").removesuffix("[assistant]")
-        assert prompt == tokenizer.encode_chat([ChatMessage("user", kept)])
-        assert kept[:3] == question[:3] and kept[-3:] == question[-3:]
+        expected = tokenizer.encode_text(answer) + tokenizer.end_tokens
+        tokens = tokenizer.encode_chat(note.messages[:1]) + expected
+        assert (row.tokens, labels) == ((tokens, expected) if len(tokens) <= 129 else ([], []))
     assert min(row_counts[True], row_counts[False]) > 40
 
 
@@ -246,16 +255,16 @@ def test_answer_gains_no_space_from_sentencepiece(tmp_path, template, prompt, an
     assert stock.decode(row.tokens) == f"{prompt}{answer}</s>"
 
 
-def test_every_answer_of_a_long_conversation_is_trained_after_its_question(tmp_path):
+def test_long_conversation_trains_the_answers_whose_whole_history_fits(tmp_path):
     tokenizer = load_tokenizer(tmp_path)
     turns = [f"{role}{index}" for index in range(12) for role in "ua"]
     note = Conversation(create_messages("s", *turns))
-    texts = [render_row(tokenizer, note, 80, position) for position in range(100)]
-    assert all(text.startswith("[system]s<|end|>[user]") for text in texts)
-    for index in range(12):
-        assert any(
-            text.endswith(f"u{index}<|end|>[assistant]{{a{index}<|end|>}}") for text in texts
-        )
+    start = "[system]s<|end|>[user]u0<|end|>[assistant]"
+    assert {render_row(tokenizer, note, 70, position) for position in range(100)} == {
+        start + "{a0<|end|>}",
+        start + "a0<|end|>[user]u1<|end|>[assistant]{a1<|end|>}",
+        "",
+    }
 
 
 def test_private_and_plain_steps_agree_on_mixed_notes(tmp_path):
@@ -275,6 +284,8 @@ def test_private_and_plain_steps_agree_on_mixed_notes(tmp_path):
     "texts",
     [
         ["u", "a"] * 8,
+        ["u" * 6000, "a" * 300],
+        ["u" * 180, "a" * 180] * 200,
         ["u" * 30, "a" * 30] * 20,
         ["s" * 5000, "u" * 5000, "a" * 50],
         ["u" * 5000, *["s" * 5000] * 6, "a"],
@@ -290,12 +301,11 @@ def test_private_row_tokenizes_no_more_than_its_reserved_time_covers(tmp_path, t
 
     def count_characters(note, position):
         character_counts.clear()
-        row = encode_note(tokenizer, note, 200, position, 6, is_single_answer=True)
-        assert row.labels[-1] != IGNORED_LABEL
+        encode_note(tokenizer, note, 200, position, 6, is_single_answer=True)
         return sum(character_counts)
 
     tokenizer._tokenizer.encode = record_call
-    probe_count = max(count_characters(note, 0) for note in list_slowest_examples("x" * 6 * 200))
+    probe_count = max(count_characters(note, 0) for note in list_slowest_examples("x" * 6399))
     note = Conversation(create_messages(*texts))
     assert max(count_characters(note, position) for position in range(60)) <= probe_count
 

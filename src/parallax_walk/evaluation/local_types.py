@@ -38,6 +38,10 @@ class LocalScores(msgspec.Struct, frozen=True):
     loss: LocalMetric
     # The share of examples whose greedy answer is exact. None without examples.
     accuracy: LocalMetric | None
+    # Examples that are too long or that the chat template rejects. `note_count` excludes them.
+    left_out_count: int = 0
+    # Examples that count as wrong under either model, but might end with the expected text.
+    undecided_count: int = 0
 
     @property
     def effect(self) -> Effect:
@@ -46,7 +50,7 @@ class LocalScores(msgspec.Struct, frozen=True):
 
 
 class LocalEvaluation(msgspec.Struct, frozen=True):
-    """`conclusion` says in one sentence what `scores` show, or why there are none."""
+    """`conclusion` says what `scores` show, or why there are none."""
 
     site_id: str
     step: int

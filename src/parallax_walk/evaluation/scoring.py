@@ -12,7 +12,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from parallax_walk.evaluation.answer_matching import MatchMode, match_answers
+from parallax_walk.evaluation.answer_matching import AnswerMatcher, MatchMode, predict_tokens
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.dataset import NoteDataset
@@ -26,11 +26,7 @@ from parallax_walk.training.batches import (
     encode_note,
     stack_rows,
 )
-from parallax_walk.training.supervised import (
-    MAX_CHARACTERS_PER_TOKEN,
-    create_dialogue,
-    encode_answer,
-)
+from parallax_walk.training.supervised import create_dialogue, encode_answer
 
 T = TypeVar("T")
 Steps = Generator[None, None, T]
@@ -47,8 +43,8 @@ class Scores(NamedTuple):
 
     # Nats per token that has a label.
     losses: Values
-    # 1 if greedy decoding gives every labeled token, which for an example is its whole answer.
-    # Empty if `score_batches` got no `match_mode`.
+    # 1 if greedy decoding gives the text of an example's answers, and NaN if that is undecided.
+    # `score_batches` leaves it empty.
     matches: Values
 
 
@@ -109,19 +105,32 @@ class Scorer:
         while rows:
             width = len(rows[-1].labels)
             rows, group = rows[: -self.get_batch_size(width)], rows[-self.get_batch_size(width) :]
-            batches.append(stack_rows(group, np.zeros((len(group), width), np.int64)))
+            batches.append(_stack_rows(group))
         return batches[::-1]
 
     def score_sample(self, weights_hash: bytes | None, sample: Sample) -> Steps[Scores]:
-        return self.score_batches(weights_hash, self.create_batches(sample), "early_exit")
+        batches = self.create_batches(sample)
+        losses, predictions = yield from self.run_batches(weights_hash, batches, "early_exit")
+        matcher = AnswerMatcher(self.model.tokenizer, self.model.context_length)
+        for item in zip(sample.rows, sample.is_example, predictions, strict=True):
+            matcher.add_row(*item)
+        size = self.get_batch_size(max((len(row.labels) for row in sample.rows), default=1))
+        while rows := matcher.list_guesses(size):
+            batches = [_stack_rows(rows)]
+            _, predictions = yield from self.run_batches(weights_hash, batches, "early_exit")
+            matcher.verify_guesses(predictions)
+        # Serving cuts an answer that exceeds the model's context.
+        return Scores(losses, np.nan_to_num(matcher.matches))
 
-    def score_batches(
-        self,
-        weights_hash: bytes | None,
-        batches: Sequence[Batch],
-        match_mode: MatchMode | None = None,
-    ) -> Steps[Scores]:
-        losses, matches = [], []
+    def score_batches(self, weights_hash: bytes | None, batches: Sequence[Batch]) -> Steps[Scores]:
+        losses, _ = yield from self.run_batches(weights_hash, batches, None)
+        return Scores(losses, np.array([]))
+
+    def run_batches(
+        self, weights_hash: bytes | None, batches: Sequence[Batch], match_mode: MatchMode | None
+    ) -> Steps[tuple[Values, list[list[int]]]]:
+        """Return each row's loss and, with a `match_mode`, its greedy tokens."""
+        losses, predictions = [], []
         for batch in batches:
             labels = batch.labels.to(self.model.device)
             logits, is_labeled = self.compute_logits(weights_hash, batch), labels != IGNORED_LABEL
@@ -132,9 +141,9 @@ class Scorer:
             token_losses = token_losses.nan_to_num(MAX_LOSS).clamp(max=MAX_LOSS).view_as(labels)
             losses += ((token_losses * is_labeled).sum(1) / is_labeled.sum(1)).tolist()
             if match_mode is not None:
-                matches += match_answers(self.model, batch, logits, match_mode)
+                predictions += predict_tokens(self.model, batch, logits, match_mode)
             yield
-        return Scores(np.array(losses), np.array(matches, np.float64))
+        return np.array(losses), predictions
 
     @torch.inference_mode()
     def compute_logits(self, weights_hash: bytes | None, batch: Batch) -> torch.Tensor:
@@ -155,6 +164,10 @@ def read_held_out_units(notes: NoteDataset, max_note_count: int) -> list[list[No
         ]
 
 
+def _stack_rows(rows: Sequence[Row]) -> Batch:
+    return stack_rows(rows, np.zeros((len(rows), max(len(row.labels) for row in rows)), np.int64))
+
+
 def _create_sample(encoded: Iterable[tuple[Row, int, bool]]) -> Sample:
     ordered = sorted(encoded, key=lambda item: len(item[0].labels))
     return Sample(
@@ -171,9 +184,9 @@ def _encode_all_rows(tokenizer: Tokenizer, note: Note, length: int) -> Iterator[
             window = tokens[start : start + length + 1]
             yield Row(window, window[1:])
         return
-    dialogue, max_characters = create_dialogue(note), length * MAX_CHARACTERS_PER_TOKEN
+    dialogue = create_dialogue(note)
     for index in dialogue.answer_indices:
-        _, tokens, is_answer = encode_answer(tokenizer, dialogue, index, length + 1, max_characters)
+        _, tokens, is_answer = encode_answer(tokenizer, dialogue, index, length)
         yield create_example_row(tokens, is_answer)
 
 

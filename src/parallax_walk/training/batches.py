@@ -121,15 +121,8 @@ def encode_note(
     if isinstance(note, str):
         tokens = select_window(tokenizer, note, sequence_length, position, characters_per_token)
         return Row(tokens, tokens[1:])
-    max_characters = sequence_length * characters_per_token
-    tokens, is_answer = encode_example(
-        tokenizer,
-        note,
-        sequence_length + 1,
-        max_characters,
-        _hash_position(position),
-        is_single_answer,
-    )
+    draw = _hash_position(position)
+    tokens, is_answer = encode_example(tokenizer, note, sequence_length, draw, is_single_answer)
     return create_example_row(tokens, is_answer)
 
 

@@ -8,7 +8,12 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import Visit
-from parallax_walk.training.batches import Batch, create_held_out_batches, create_step_batches
+from parallax_walk.training.batches import (
+    IGNORED_LABEL,
+    Batch,
+    create_held_out_batches,
+    create_step_batches,
+)
 from parallax_walk.training.contribution import describe_plain_visit
 from parallax_walk.training.padding import PassTimer
 from parallax_walk.training.trainer import TooFewNotesError, VisitRequest, VisitResult
@@ -58,6 +63,7 @@ class PlainTrainer:
             request.age,
         )
         planned_count = settings.get_planned_step_count(note_count)
+        is_left_out: list[bool] = []
         for index in range(planned_count):
             start = time.monotonic()
             if index < len(prepared_batches):
@@ -67,11 +73,17 @@ class PlainTrainer:
                 batches = create_step_batches(self._model, self._notes, settings, position)
             with timer.measure_pass():
                 state.run_step(batches)
+            for batch in batches:
+                is_left_out += (batch.labels == IGNORED_LABEL).all(1).tolist()
             timer.finish_step()
             if not request.has_time_for_step(start):
                 break
         self._warm_settings = settings
-        contribution = replace(contribution, is_limited_by_speed=state.step_count < planned_count)
+        contribution = replace(
+            contribution,
+            is_limited_by_speed=state.step_count < planned_count,
+            left_out_share=sum(is_left_out) / len(is_left_out),
+        )
         visit = Visit(
             request.data_position,
             state.step_count,

@@ -1,39 +1,34 @@
-"""Encodes a supervised example as a served prompt, then a whole answer and its stop token.
+"""Encodes a supervised example whole or not at all: a served prompt, an answer and a stop token.
 
 The result is a function of one example and a draw, so no row depends on another.
 """
 
-import contextlib
 import itertools
+import math
 from collections.abc import Sequence
 from enum import Enum
 from typing import NamedTuple
 
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import ChatMessage
-from parallax_walk.model.tokenizer import Tokenizer, decode_continuation
+from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.note import Conversation, PromptCompletion, SupervisedExample
 
-# The text of a row is cut to this many characters per token before it is tokenized. A private step
-# reserves the time for all of them, so it uses the first only for an example that then fits whole.
-# English has 4 to 5 characters per token.
+# The most characters that are tokenized per token of a row. English has 4 to 5. A private step
+# reserves the time for all of them, so it uses the second limit for plain notes.
 MAX_CHARACTERS_PER_TOKEN = 32
 PRIVATE_CHARACTERS_PER_TOKEN = 6
-# A prompt has at most this many messages after the system message.
-_MAX_MESSAGE_COUNT = 32
-# A shortened prompt keeps at least this share of the row for its messages' text.
-_MIN_PROMPT_SHARE = 0.25
-# Each cut can change the tokens on both of its sides.
-_TOKENS_PER_CUT = 4
+# A prompt may have this many messages, or one for each this many tokens of a row if that is more.
+# A private step reserves the time to render them.
+_MIN_MESSAGE_LIMIT, _TOKENS_PER_MESSAGE = 33, 8
 
 
 class Outcome(Enum):
     """What becomes of one answer."""
 
-    WHOLE = "trained whole"
-    SHORTENED_PROMPT = "trained with a shortened prompt"
-    TOO_LONG = "not trained, as too long"
-    REJECTED = "not trained, for a special token or roles that the chat template rejects"
+    WHOLE = "used whole"
+    TOO_LONG = "left out, as too long"
+    REJECTED = "left out, for a special token or roles that the chat template rejects"
 
 
 class EncodedExample(NamedTuple):
@@ -53,12 +48,11 @@ class Dialogue(NamedTuple):
 def encode_example(
     tokenizer: Tokenizer,
     example: SupervisedExample,
-    length: int,
-    max_characters: int,
+    sequence_length: int,
     draw: int,
     is_single_answer: bool,
 ) -> tuple[list[int], list[bool]]:
-    """Return up to `length` tokens, and whether each has a loss.
+    """Return up to `sequence_length` + 1 tokens, and whether each has a loss.
 
     All answers share the row if each has its served prompt there, unless `is_single_answer`.
     Otherwise `draw` selects one, and the row is empty if that answer cannot be trained.
@@ -66,11 +60,10 @@ def encode_example(
     dialogue = create_dialogue(example)
     indices = dialogue.answer_indices
     encoded = None
-    if not is_single_answer and 1 < len(indices) <= _MAX_MESSAGE_COUNT:
-        encoded = _encode_all_answers(tokenizer, dialogue, length, max_characters)
+    if not is_single_answer and 1 < len(indices) < _MIN_MESSAGE_LIMIT:
+        encoded = _encode_all_answers(tokenizer, dialogue, sequence_length)
     if encoded is None:
-        index = indices[draw % len(indices)]
-        encoded = encode_answer(tokenizer, dialogue, index, length, max_characters)
+        encoded = encode_answer(tokenizer, dialogue, indices[draw % len(indices)], sequence_length)
     return encoded.tokens, encoded.is_answer
 
 
@@ -94,129 +87,59 @@ def create_dialogue(example: SupervisedExample) -> Dialogue:
 
 
 def encode_answer(
-    tokenizer: Tokenizer, dialogue: Dialogue, index: int, length: int, max_characters: int
+    tokenizer: Tokenizer, dialogue: Dialogue, index: int, sequence_length: int
 ) -> EncodedExample:
-    """Tokenize at most the longest row once, `max_characters` twice, and then one row."""
+    """Encode the answer at `index` after every message before it, or give it no tokens.
+
+    A shortened prompt could lack the evidence for its answer, which teaches the model to invent.
+    """
+    if compute_min_sequence_length(dialogue, index) > sequence_length:
+        return EncodedExample(Outcome.TOO_LONG, [], [])
     history = dialogue.messages[:index] or [ChatMessage("user", "")]
     text = dialogue.messages[index].content
-    character_count = len(text) + sum(len(message.content) for message in history)
-    if max_characters < character_count <= MAX_CHARACTERS_PER_TOKEN * (
-        length - 1
-    ) and _limit_characters(history, character_count) == list(history):
-        with contextlib.suppress(ConfigurationError):
-            answer = tokenizer.encode_answer(text, history[-1].content, dialogue.separator)
-            if len(prompt := tokenizer.encode_chat(history)) + len(answer) <= length:
-                return _join_tokens(Outcome.WHOLE, prompt, answer)
-    if len(text) > (1 - _MIN_PROMPT_SHARE) * max_characters and character_count > max_characters:
-        return EncodedExample(Outcome.TOO_LONG, [], [])
-    messages = _limit_characters(history, max_characters - len(text))
     try:
-        answer = tokenizer.encode_answer(text, messages[-1].content, dialogue.separator)
-        prompt, max_prompt_length = tokenizer.encode_chat(messages), length - len(answer)
-        if len(prompt) > max_prompt_length:
-            excess = len(prompt) - max_prompt_length
-            messages = _remove_tokens(tokenizer, messages, excess, length)
-            prompt = tokenizer.encode_chat(messages) if messages else prompt
+        prompt = tokenizer.encode_chat(history)
+        answer = tokenizer.encode_answer(text, history[-1].content, dialogue.separator)
     except ConfigurationError:
         return EncodedExample(Outcome.REJECTED, [], [])
-    if len(prompt) > max_prompt_length:
+    if len(prompt) + len(answer) > sequence_length + 1:
         return EncodedExample(Outcome.TOO_LONG, [], [])
-    outcome = Outcome.WHOLE if messages == list(history) else Outcome.SHORTENED_PROMPT
-    return _join_tokens(outcome, prompt, answer)
+    is_answer = [False] * len(prompt) + [True] * len(answer)
+    return EncodedExample(Outcome.WHOLE, prompt + answer, is_answer)
 
 
-def _join_tokens(outcome: Outcome, prompt: list[int], answer: list[int]) -> EncodedExample:
-    return EncodedExample(outcome, prompt + answer, [False] * len(prompt) + [True] * len(answer))
+def compute_min_sequence_length(dialogue: Dialogue, index: int) -> int:
+    """Return the `sequence_length` below which the answer at `index` is not even tokenized."""
+    character_count = sum(len(message.content) for message in dialogue.messages[: index + 1])
+    message_length = index * _TOKENS_PER_MESSAGE if index > _MIN_MESSAGE_LIMIT else 0
+    return max(math.ceil(character_count / MAX_CHARACTERS_PER_TOKEN), message_length)
 
 
 def list_slowest_examples(text: str) -> list[SupervisedExample]:
-    """Return the examples with `text` that take longest: one message, and the most messages."""
-    roles = ["system", *["user", "assistant"] * (_MAX_MESSAGE_COUNT // 2)][:-1]
-    size = len(text) // (len(roles) + 1)
+    """Return the examples with a row's longest `text` in one message, and in the most messages."""
+    sequence_length = math.ceil(len(text) / MAX_CHARACTERS_PER_TOKEN)
+    message_count = max(_MIN_MESSAGE_LIMIT, sequence_length // _TOKENS_PER_MESSAGE)
+    roles = ["system", *["user", "assistant"] * math.ceil(message_count / 2)][:-1]
+    size = len(text) // len(roles)
     prompt = tuple(
         ChatMessage(role, text[index * size : (index + 1) * size] or "a")
-        for index, role in enumerate(roles)
+        for index, role in enumerate(roles[-message_count:])
     )
     return [PromptCompletion(text, "a"), PromptCompletion(prompt, (ChatMessage("assistant", "a"),))]
 
 
 def _encode_all_answers(
-    tokenizer: Tokenizer, dialogue: Dialogue, length: int, max_characters: int
+    tokenizer: Tokenizer, dialogue: Dialogue, sequence_length: int
 ) -> EncodedExample | None:
     """Return None unless the row of each earlier answer is a prefix of the last answer's row."""
     *earlier_indices, last_index = dialogue.answer_indices
-    last = encode_answer(tokenizer, dialogue, last_index, length, max_characters)
+    last = encode_answer(tokenizer, dialogue, last_index, sequence_length)
     if last.outcome is not Outcome.WHOLE:
         return None
     for index in earlier_indices:
-        _, tokens, is_answer = encode_answer(tokenizer, dialogue, index, length, max_characters)
+        _, tokens, is_answer = encode_answer(tokenizer, dialogue, index, sequence_length)
         if not tokens or tokens != last.tokens[: len(tokens)]:
             return None
         for position in itertools.compress(range(len(tokens)), is_answer):
             last.is_answer[position] = True
     return last
-
-
-def _limit_characters(messages: Sequence[ChatMessage], character_count: int) -> list[ChatMessage]:
-    sizes = [len(message.content) for message in messages]
-    indices = _select_messages(messages, sizes, character_count)
-    limit = _find_size_limit([sizes[index] for index in indices], character_count)
-    return [_remove_middle(messages[index], limit // 2, limit - limit // 2) for index in indices]
-
-
-def _remove_tokens(
-    tokenizer: Tokenizer, messages: list[ChatMessage], token_count: int, length: int
-) -> list[ChatMessage]:
-    """Shorten the messages' text, and never the template's. Return none if too little is left."""
-    encoded = [tokenizer.encode_text(message.content) for message in messages]
-    sizes = [len(tokens) for tokens in encoded]
-    capacity = sum(sizes) - token_count
-    # The template's tokens around a message that is left out become free as well.
-    indices = _select_messages(messages, sizes, capacity)
-    kept = [messages[index] for index in indices]
-    if len(kept) < len(messages):
-        frames = [
-            tokenizer.encode_chat([ChatMessage(message.role, "") for message in group])
-            for group in (messages, kept)
-        ]
-        capacity += len(frames[0]) - len(frames[1])
-    kept_sizes = [sizes[index] for index in indices]
-    if sum(kept_sizes) <= capacity:
-        return kept
-    limit = _find_size_limit(kept_sizes, capacity) - _TOKENS_PER_CUT
-    if capacity < _MIN_PROMPT_SHARE * length or limit < 2:
-        return []
-    shortened = []
-    for index, message in zip(indices, kept, strict=True):
-        if sizes[index] > limit:
-            head, tail = encoded[index][: limit // 2], encoded[index][-(limit // 2) :]
-            head_length, tail_length = (
-                len(decode_continuation(tokenizer, part).strip("\N{REPLACEMENT CHARACTER}"))
-                for part in (head, tail)
-            )
-            message = _remove_middle(message, head_length, tail_length)
-        shortened.append(message)
-    return shortened
-
-
-def _select_messages(messages: Sequence[ChatMessage], sizes: list[int], capacity: int) -> list[int]:
-    """Return the indices of a system message and the latest exchanges that fit, at least one."""
-    count = len(messages)
-    first = int(messages[0].role in ("system", "developer"))
-    earliest = max(first, count - _MAX_MESSAGE_COUNT)
-    starts = [i for i in range(earliest, count) if i == first or messages[i].role == "user"]
-    fitting = (i for i in starts if sum(sizes[:first]) + sum(sizes[i:]) <= capacity)
-    return [*range(first), *range(next(fitting, starts[-1] if starts else earliest), count)]
-
-
-def _find_size_limit(sizes: list[int], capacity: int) -> int:
-    """Return the greatest limit on each of `sizes` with which their sum is within `capacity`."""
-    sizes = sorted(sizes)
-    return max(0, *((capacity - sum(sizes[:i])) // (len(sizes) - i) for i in range(len(sizes))))
-
-
-def _remove_middle(message: ChatMessage, head_length: int, tail_length: int) -> ChatMessage:
-    text = message.content
-    if len(text) <= head_length + tail_length:
-        return message
-    return ChatMessage(message.role, text[:head_length] + text[len(text) - tail_length :])

@@ -105,7 +105,7 @@ class LengthSurveys:
     def _check_rows(self, survey: _Survey) -> None:
         if _has_too_few_rows(survey):
             raise UntrainableNotesError(
-                "most training notes cannot be read, or have answers that exceed "
+                "most training notes cannot be read, or are examples that exceed "
                 f"training.sequence_length = {survey.sequence_length}; run `parallax doctor`, "
                 f"correct the notes, and delete {self._path} to repeat the length survey"
             )
