@@ -100,7 +100,7 @@ def test_schedule_does_not_depend_on_the_notes(monkeypatch):
         return list(events)
 
     expected = record_schedule([["No pain. " * 500]] * 20)
-    assert expected.count((4, 64)) == 10
+    assert expected.count((4, 64)) == 20
     for units in ([], [["a"]], [[PromptCompletion("Dx:", "J45"), "b"]] * 7):
         assert record_schedule(units) == expected
 

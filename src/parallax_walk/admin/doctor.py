@@ -12,7 +12,7 @@ from typing import Literal
 import msgspec
 from cryptography.exceptions import InvalidSignature
 
-from parallax_walk.admin.example_check import count_outcomes
+from parallax_walk.admin.example_check import count_answers, describe_counts, list_fixes
 from parallax_walk.admin.listener_check import check_listen_address, has_common_socket
 from parallax_walk.admin.notes_check import find_notes_problem
 from parallax_walk.admin.training_check import (
@@ -318,20 +318,13 @@ def _check_model(config: NodeConfig, manifest: Manifest) -> Check | str:
 
 
 def _check_examples(config: NodeConfig, manifest: Manifest) -> Check | str:
-    counts = count_outcomes(config, manifest)
+    counts = count_answers(config, manifest)
     if not counts:
-        return "none found in the training notes"
-    parts = (f"{counts[outcome]:,} {outcome.value}" for outcome in Outcome if counts[outcome])
-    detail = f"of {counts.total():,} answers checked: {'; '.join(parts)}"
-    fixes = []
-    if counts[Outcome.TOO_LONG] or counts[Outcome.SHORTENED_PROMPT]:
-        length = manifest.training.sequence_length
-        fixes.append(f"ask the authority to raise training.sequence_length from {length}")
-    if counts[Outcome.REJECTED]:
-        fixes.append("remove special tokens, and let the roles user and assistant alternate")
+        return "none found in the notes"
+    detail, fixes = describe_counts(counts), list_fixes(counts, manifest.training.sequence_length)
     if not fixes:
         return detail
-    is_trained = counts[Outcome.WHOLE] or counts[Outcome.SHORTENED_PROMPT]
+    is_trained = "training" not in counts or counts["training"].outcomes[Outcome.WHOLE]
     return Check("examples", "warning" if is_trained else "failed", detail, "; ".join(fixes))
 
 

@@ -75,6 +75,15 @@ class LocalEvaluationRoutes:
 
 
 def describe_scores(step: int, scores: LocalScores) -> str:
+    text = _describe_effect(step, scores)
+    if scores.left_out_count:
+        text += f" Examples left out: {scores.left_out_count:,}; `parallax doctor` says why."
+    if scores.undecided_count:
+        text += f" Undecided answers, which count as wrong: {scores.undecided_count:,}."
+    return text
+
+
+def _describe_effect(step: int, scores: LocalScores) -> str:
     effect = scores.effect
     if effect == "unclear":
         return f"Step {step} shows no clear difference from the base model on this site's notes."

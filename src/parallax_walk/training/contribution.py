@@ -32,6 +32,8 @@ class Contribution(msgspec.Struct, frozen=True):
     # The estimated mean number of notes per unit, and the tokens of a private step with padding.
     note_count: float = 1.0
     token_count: int | None = None
+    # The share of the rows whose example was left out. With privacy, it would reveal the sample.
+    left_out_share: float = 0.0
 
     def describe_steps(self) -> str:
         cause = "this machine is too slow for a full visit within walk.visit_deadline_s"
@@ -48,6 +50,8 @@ class Contribution(msgspec.Struct, frozen=True):
             text += f", {self.token_count:,} tokens"
         if self.noise_multiplier is not None:
             text += f", noise {self.noise_multiplier:.2f}"
+        if self.left_out_share:
+            text += f"; {self.left_out_share:.0%} of its notes were left out, see `parallax doctor`"
         if self.step_scale < WEAK_STEP_SCALE:
             return f"{text}; it helps little, because {cause}"
         return f"{text}; {cause}" if self.is_limited_by_speed else text
