@@ -76,18 +76,22 @@ def is_damage_served(sites, damage, seed, offer_count=OFFER_COUNT, spent_share=0
 
 
 def measure_healthy_walk(sites, seed):
-    """Return the counts of published, measured and held versions, and the spent budget shares."""
-    model, held_count = ConsortiumModel(*sites, seed=seed), 0
+    """Return the counts of published, measured and held versions, the mean by which the served
+    loss exceeds the walk's, and the spent budget shares."""
+    model, held_count, excesses = ConsortiumModel(*sites, seed=seed), 0, []
     for step in VERSION_STEPS:
+        loss = HEALTHY_LOSS + 3 / step**0.25
         may_be_close = (
             model.review.is_plain_text and model.record.published.step == model.record.step
         )
         if may_be_close or step >= model.review.next_measurement_step:
             deviations = model.random.normal(0, 0.3 / math.sqrt(step), sites.site_count)
-            held_count += model.judge(HEALTHY_LOSS + 3 / step**0.25 + deviations, step) is not None
+            held_count += model.judge(loss + deviations, step) is not None
+        excesses.append(model.losses[model.record.published.step].mean() - loss)
     measured_count = sum(item.change is not None for item in model.published)
     costs = np.mean([[item["held_out"], item["training"]] for item in model.spent_costs], axis=0)
-    return len(model.published), measured_count, held_count, *(costs / ACCOUNTANT.limit)
+    excess = round(float(np.mean(excesses)), 3)
+    return len(model.published), measured_count, held_count, excess, *(costs / ACCOUNTANT.limit)
 
 
 def main():
@@ -98,7 +102,8 @@ def main():
         "--spent-share", type=float, default=0.0, help="of the held-out budget, before the damage"
     )
     arguments = parser.parse_args()
-    columns = ["Healthy: published", "measured", "held", "Held-out budget", "Training budget"]
+    columns = ["Healthy: published", "measured", "held", "served loss above the walk's"]
+    columns += ["Held-out budget", "Training budget"]
     print("Sites", *DAMAGES, *columns, sep=" | ")
     with ProcessPoolExecutor(arguments.jobs) as executor:
         for sites in CONSORTIA:

@@ -53,7 +53,7 @@ def test_blanking_a_unit_moves_the_means_by_at_most_the_charged_sensitivity(is_p
     for change in [-np.inf, *np.linspace(-6, 6, 121), np.inf, np.nan]:
         columns = dict.fromkeys(release.statistics, np.ones(1)) | {"change": np.array([change])}
         comparison = release_comparison(release, columns, [0.0] * len(columns))
-        offsets.update(change=comparison.change.value, narrow_change=comparison.narrow_change.value)
+        offsets.update(change=comparison.change.value)
         shifts = [offsets[name] / 64 / release.compute_noise_deviation(name) for name in offsets]
         norms.append(np.linalg.norm(shifts))
     # Released values have four decimals.

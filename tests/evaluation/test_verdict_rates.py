@@ -69,7 +69,10 @@ def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
             assert costs["held_out"] < 0.99 * ACCOUNTANT.limit
             max_shares = {10: 0.25, 200: 0.06 * has_examples, 2000: 0}
             assert costs["training"] <= max_shares[unit_count] * ACCOUNTANT.limit
-        is_recent.append(model.published[-1].step > LAST_STEP / 3)
+        last_step = model.published[-1].step
+        # Noisy sites hold plain text that has not improved. That must not cost readers any loss.
+        is_as_good = unit_count == 200 and not has_examples and model.losses[last_step].mean() <= 3
+        is_recent.append(last_step > LAST_STEP / 3 or is_as_good)
         if seed >= 100:
             continue
         for index in range(1, 61):
@@ -84,7 +87,7 @@ def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
 
 
 def test_small_sites_get_versions_by_distance_and_spend_only_when_the_model_has_moved():
-    is_expected = []
+    is_expected, is_gain_published = [], []
     for seed in range(100):
         model = ConsortiumModel(3, 10, is_private=True, seed=seed)
         model.judge(4.98, 10)
@@ -102,7 +105,11 @@ def test_small_sites_get_versions_by_distance_and_spend_only_when_the_model_has_
             )
         model.judge(4.85, 160)
         assert model.spent_costs != spent_costs
-        assert model.judge(4.0, 400) is None and model.review.best.step == 400
+        is_gain_published.append(model.judge(4.0, 400) is None)
+        if not is_gain_published[-1]:
+            assert model.judge(4.0, model.review.next_measurement_step) is None
+        assert model.review.best.step >= 400
+    assert np.mean(is_gain_published) >= 0.95
     assert len(is_expected) >= 80 and np.mean(is_expected) >= 0.98
 
 
@@ -201,14 +208,8 @@ def test_clipping_does_not_hide_the_loss_of_a_rare_label(unit_count):
         (Sites(10, 10), Damage(5.0, note_share=0.1), 5),
         (Sites(3, 200), Damage(5.0, note_share=0.08), 20),
         (Sites(3, 200), Damage(2.0, note_share=0.15), 20),
-        pytest.param(
-            Sites(3, 10),
-            Damage(5.0, note_share=0.1),
-            5,
-            marks=pytest.mark.xfail(
-                strict=True, reason="the noise of three small private sites can hide 27 patients"
-            ),
-        ),
+        (Sites(3, 10), Damage(5.0, note_share=0.1), 5),
+        (Sites(10, 10), Damage(5.0, note_share=0.06), 20),
     ],
     ids=str,
 )
@@ -218,7 +219,6 @@ def test_lasting_damage_is_not_served(sites, damage, offer_count):
     assert rate <= (0.05 if sites.unit_count == 10 else 0.03)
 
 
-@pytest.mark.xfail(strict=True, reason="the narrow change halves a rise of 2 at noisy sites")
 def test_rise_of_twice_the_narrow_clip_is_not_served_with_half_of_the_budget():
     sites, damage = Sites(3, 200), Damage(2.0, note_share=0.15)
     assert np.mean([is_damage_served(sites, damage, seed, 5, 0.5) for seed in range(100)]) <= 0.03
@@ -238,3 +238,11 @@ def test_healed_walk_is_published_soon_after_many_failed_checks():
         model.judge(3.0, 100)
         assert all(model.judge(3.4, step) for step in range(200, 2200, 100))
         assert None in (model.judge(3.0, step) for step in range(3000, 6000, 1000))
+
+
+def test_status_says_what_noisy_evidence_can_verify():
+    model = ConsortiumModel(3, 10, is_private=True)
+    assert model.judge(3.0, 100) is None
+    assert model.judge(3.15, 1000) == "unverified"
+    notice = explain_publication(model.manifest, model.record)
+    assert "too noisy" in notice and "an error below 0.10" in notice and "pin-texts" in notice

@@ -65,6 +65,17 @@ def test_site_that_cannot_catch_up_exports_its_best(start_server, tmp_path):
     assert result["step"] == 10
 
 
+def test_list_of_a_new_site_waits_for_its_first_version(start_server):
+    backend = FakeBackend([0])
+    weights, backend.weights = backend.weights, {}
+
+    async def store_first_version(min_step):
+        backend.weights = weights
+
+    backend.resolve_version = store_first_version
+    assert [item["step"] for item in run_command([start_server(backend)], "versions")] == [0]
+
+
 def test_versions_lists_the_site_that_is_least_behind(start_server):
     servers = [start_server(FakeBackend([step])) for step in (10, 20, 15, 30)]
     Client(servers[3].url).complete("a")

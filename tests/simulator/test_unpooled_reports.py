@@ -1,7 +1,5 @@
 """One site's measurement gives no verdict, so it must not delay the one that can."""
 
-import pytest
-
 from parallax_walk.protocol.versions import AbstentionCause, Comparison, Estimate, Measurement
 from parallax_walk.testbed.simulator.evaluator import SimulatedEvaluator
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
@@ -10,7 +8,6 @@ from tests.simulator.test_versions import VersionSimulation
 REPORT = Measurement(Comparison(Estimate(4.0, 0.01), Estimate(-1.0, 0.01), budget_share=1 / 6))
 
 
-@pytest.mark.xfail(strict=True, reason="the pacing protects the budget of the site that has paid")
 def test_version_is_published_soon_after_a_second_site_can_report(monkeypatch):
     simulation = VersionSimulation(monkeypatch, site_count=5)
     simulation.wait_for_saves(300, timeout_s=300)
@@ -38,3 +35,4 @@ def test_version_is_published_soon_after_a_second_site_can_report(monkeypatch):
     reporting_sites.update(simulation.sites)
     simulation.loop.run_for(30)
     assert simulation.head.published.step > published_step
+    assert sorted(charged_sites) == simulation.sites

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.evaluation.distance import PUBLIC_TEXTS, PUBLIC_TOKEN_COUNT, measure_distance
-from parallax_walk.evaluation.private_comparison import compare_privately
+from parallax_walk.evaluation.private_comparison import compare_privately, has_unmeasured_units
 from parallax_walk.evaluation.repetition import contains_shingle
 from parallax_walk.evaluation.scoring import (
     Sample,
@@ -96,12 +96,14 @@ class VersionMeasurer:
                 )
                 return (yield from steps)
             sample = self._read_sample(notes, request, token_count)
+            is_unmeasured = _has_unmeasured_examples(notes)
         except ParallaxError:
             # The site's status has the error, from its trainer or from its budget.
             return Measurement(abstention_cause=AbstentionCause.UNREADABLE)
         if not sample.rows:
             return Measurement(abstention_cause=AbstentionCause.TOO_FEW_UNITS)
-        return Measurement((yield from self._compare_sample(request, sample)))
+        comparison = yield from self._compare_sample(request, sample)
+        return Measurement(comparison, has_unmeasured_examples=is_unmeasured)
 
     def _measure_token_s(self, weights_hash: bytes) -> Steps[float]:
         sample = self._scorer.encode_units([PUBLIC_TEXTS], PUBLIC_TOKEN_COUNT)
@@ -177,6 +179,16 @@ class VersionMeasurer:
 
         share = sum(map(is_repetitive, notes)) / len(notes)
         return Estimate(round(share, 4), round(math.sqrt(share * (1 - share) / len(notes)), 4))
+
+
+def _has_unmeasured_examples(notes: NoteDataset) -> bool:
+    """Return whether a sample of training notes has examples, and one of held-out notes none."""
+    if not has_unmeasured_units(notes):
+        return False
+    held_out = (note for unit in read_held_out_units(notes, MAX_NOTE_COUNT) for note in unit)
+    training = map(notes.get_training_note, range(MAX_NOTE_COUNT))
+    has_only_text = [all(isinstance(note, str) for note in item) for item in (held_out, training)]
+    return has_only_text == [True, False]
 
 
 def _estimate_with_miss(sample: Sample, values: Values, missed_value: float) -> Estimate:

@@ -4,9 +4,12 @@ Units are read in a reserved time and scored in batches of one shape, so neither
 unit's score depends on another note.
 """
 
+from functools import partial
+
 import msgspec
 import numpy as np
 import torch
+from msgspec.structs import replace
 
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.evaluation.fixed_time import score_in_fixed_time
@@ -16,10 +19,12 @@ from parallax_walk.evaluation.private_release import (
     release_comparison,
     release_mean,
     restrict_to_example_share,
+    round_unit_count,
     select_release,
 )
 from parallax_walk.evaluation.scoring import Scorer, Steps
 from parallax_walk.evaluation.types import (
+    SITE_EXAMPLE_MARGIN,
     SITE_SAMPLE_NOTE_COUNT,
     UNKNOWN_EXAMPLE_SHARE,
     MeasurementRequest,
@@ -42,6 +47,8 @@ from parallax_walk.training.privacy.sampling import UnitSampler
 MIN_TRAINING_UNIT_COUNT = 64
 # The releases of `example_share` between two comparisons. Each costs at most 1/24 of a comparison.
 MAX_EXAMPLE_RELEASE_COUNT = 6
+# The share of examples among all training units aims at this share of the usual noise.
+TRAINING_SHARE_NOISE_FACTOR = 0.25
 
 
 def compare_privately(
@@ -51,6 +58,43 @@ def compare_privately(
     request: MeasurementRequest,
     token_count: float,
     measures_loss: bool = True,
+) -> Steps[Measurement]:
+    """If no comparison covers the newest training units, `example_share` is from all of them."""
+    release_report = partial(_release_report, scorer, notes_config, notes, request, token_count)
+    with notes.hold_snapshot():
+        is_covered = not has_unmeasured_units(notes)
+    if is_covered:
+        return (yield from release_report(measures_loss, is_covered))
+    result = yield from release_report(False, is_covered, is_limited=not measures_loss)
+    if not measures_loss or (share := result.example_share) is None:
+        return result
+    result = yield from release_report(True, is_covered)
+    if result.example_share is None:
+        return result
+    threshold = max(SITE_EXAMPLE_MARGIN * share.error, 2 * result.example_share.value)
+    return replace(result, example_share=share, has_unmeasured_examples=share.value > threshold)
+
+
+def has_unmeasured_units(notes: NoteDataset) -> bool:
+    """Return whether many units were added without held-out ones. Only rounded counts decide."""
+    count = _count_measurable_units(notes)
+    return count > 0 and round_unit_count(count) < round_unit_count(notes.training_unit_count)
+
+
+def _count_measurable_units(notes: NoteDataset) -> int:
+    oldest_count = max(MIN_TRAINING_UNIT_COUNT, notes.count_early_training_units())
+    return min(notes.training_unit_count, oldest_count)
+
+
+def _release_report(
+    scorer: Scorer,
+    notes_config: NotesConfig,
+    notes: NoteDataset,
+    request: MeasurementRequest,
+    token_count: float,
+    measures_loss: bool,
+    is_covered: bool,
+    is_limited: bool = True,
 ) -> Steps[Measurement]:
     """Score about `token_count` tokens. Abstain, at no cost, if the units are too few.
 
@@ -70,16 +114,19 @@ def compare_privately(
             stored = budget.read_example_share(privacy)
             if stored.notes_key == notes_key:
                 return Measurement(example_share=stored.estimate)
-            if stored.release_count >= MAX_EXAMPLE_RELEASE_COUNT:
+            if is_limited and stored.release_count >= MAX_EXAMPLE_RELEASE_COUNT:
                 return Measurement(example_share=UNKNOWN_EXAMPLE_SHARE)
         accountant = create_filter(privacy.epsilon, privacy.delta)
-        oldest_count = max(MIN_TRAINING_UNIT_COUNT, notes.count_early_training_units())
+        plan = request.plan
         unit_counts: dict[Split, int] = {
-            "training": min(notes.training_unit_count, oldest_count),
+            "training": _count_measurable_units(notes),
             "held_out": notes.held_out_unit_count,
         }
+        if not (is_covered or measures_loss):
+            unit_counts = {"training": notes.training_unit_count, "held_out": 0}
+            plan = replace(plan, target_noise=TRAINING_SHARE_NOISE_FACTOR * plan.target_noise)
         spent_costs = {split: budget.get_spent_cost(split, privacy) for split in unit_counts}
-        release = select_release(request.plan, accountant, spent_costs, unit_counts, sample_size)
+        release = select_release(plan, accountant, spent_costs, unit_counts, sample_size)
         if release is None:
             return Measurement(abstention_cause=AbstentionCause.TOO_FEW_UNITS)
         if not measures_loss:
@@ -122,7 +169,11 @@ def compare_privately(
         columns["best_change"] = losses[request.version_hash] - losses[request.best_hash]
     comparison = release_comparison(release, columns, noise)
     measurement = Measurement(comparison, example_share=comparison.example_share)
-    budget.charge_report(release.mechanism, privacy, measurement, notes_key)
+    if is_covered:
+        budget.charge_report(release.mechanism, privacy, measurement, notes_key)
+    else:
+        # The stored share stays that of the training units.
+        budget.charge_release(release.mechanism, privacy)
     return measurement
 
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from parallax_walk.evaluation.types import MIN_CHANGE_RADIUS, NARROW_CHANGE_RADIUS, EvaluationPlan
+from parallax_walk.evaluation.types import MIN_CHANGE_RADIUS, EvaluationPlan
 from parallax_walk.notes.corpus import Split
 from parallax_walk.protocol.versions import MAX_LOSS, Comparison, Estimate
 from parallax_walk.training.privacy.accountant import RenyiFilter, round_significant
@@ -23,16 +23,16 @@ MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE = 32, 128
 SMALL_SAMPLE_BUDGET_SHARE, LARGER_SAMPLE_SIZES = 0.005, (MAX_SAMPLE_SIZE, 2 * MAX_SAMPLE_SIZE)
 MAX_RADIUS = 12.0
 # For plain text, a site spends up to this share so that `change` meets `plan.target_noise`. It
-# spends more only if `narrow_change` needs it.
-WIDE_CLIP_BUDGET_SHARE = 0.05
-# `narrow_change` aims at this share of `plan.target_noise`.
-NARROW_NOISE_SHARE = 0.75
+# spends more only to stay within `PLAIN_TEXT_NOISE_FACTOR` times that noise.
+PLAIN_TEXT_BUDGET_SHARE, PLAIN_TEXT_NOISE_FACTOR = 0.05, 3.75
 # A site with many units spends up to this share to halve the noise, and then to clip less.
 NEGLIGIBLE_BUDGET_SHARE = 1 / 2000
 # Above this multiple of `plan.target_noise`, the error takes up most of the limit. The training
 # units may then be used, with this share of their remaining budget in the place of the held-out
 # budget.
 MAX_HELD_OUT_NOISE_FACTOR, TRAINING_BUDGET_SHARE = 1.1, 0.1
+# Plain text is also published by its distance, so it uses the training units later.
+MAX_HELD_OUT_TEXT_NOISE_FACTOR = 5.5
 UNIT_COUNT_LEVELS_PER_OCTAVE = 4
 MIN_SCORED_SHARE = 0.05
 
@@ -90,10 +90,10 @@ def select_release(
         return release
 
     held_out = plan_for_split("held_out", 1.0)
-    max_noise = MAX_HELD_OUT_NOISE_FACTOR * plan.target_noise
     # Examples cost training budget only once a second report confirms them.
-    name = "narrow_change" if plan.is_plain_text or plan.was_plain_text else "change"
-    if held_out and held_out.compute_noise_deviation(name) <= max_noise:
+    is_text = plan.is_plain_text or plan.was_plain_text
+    factor = MAX_HELD_OUT_TEXT_NOISE_FACTOR if is_text else MAX_HELD_OUT_NOISE_FACTOR
+    if held_out and held_out.compute_noise_deviation("change") <= factor * plan.target_noise:
         return held_out
     releases = filter(None, [held_out, plan_for_split("training", TRAINING_BUDGET_SHARE)])
     return min(releases, key=lambda item: item.noise_scale, default=None)
@@ -129,9 +129,9 @@ def plan_release(
     sufficient = plan.target_noise / (unit_noise * MIN_CHANGE_RADIUS)
     if plan.is_plain_text:
         sufficient = round_significant(sufficient, 2, math.floor)
-        sufficient = max(sufficient, find_multiplier(WIDE_CLIP_BUDGET_SHARE))
-        narrow_noise = NARROW_NOISE_SHARE * plan.target_noise
-        sufficient = min(sufficient, narrow_noise / (unit_noise * NARROW_CHANGE_RADIUS))
+        sufficient = max(sufficient, find_multiplier(PLAIN_TEXT_BUDGET_SHARE))
+        max_noise = PLAIN_TEXT_NOISE_FACTOR * plan.target_noise
+        sufficient = min(sufficient, max_noise / (unit_noise * MIN_CHANGE_RADIUS))
     ideal = plan.target_noise / (2 * unit_noise * MAX_RADIUS)
     multiplier = min(sufficient, max(ideal, find_multiplier(NEGLIGIBLE_BUDGET_SHARE)))
     multiplier = max(multiplier, find_multiplier(plan.max_budget_share))
@@ -184,8 +184,7 @@ def release_comparison(
     A unit without a value, which is NaN, counts as the center. If the release shows that there are
     such units, the other means are scaled to leave them out.
     """
-    narrow_changes = _clip_narrow_changes(columns["change"], release.statistics["change"].radius)
-    columns, estimates = columns | {"narrow_change": narrow_changes}, {}
+    estimates = {}
     for name, draw in zip(release.statistics, noise, strict=True):
         estimates[name] = release_mean(release, name, columns[name], draw)
     share = estimates.pop("scored_share", Estimate(1.0, 0.0))
@@ -213,21 +212,10 @@ def _compute_precision_cost(release: Release | None) -> float:
     return release.budget_share * release.noise_scale**2 if release else math.inf
 
 
-def _clip_narrow_changes(changes: NDArray[np.float64], radius: float) -> NDArray[np.float64]:
-    """Use the part of a unit's norm that its change, clipped to `radius`, leaves unused.
-
-    Divided by their radii, both values lie in the unit circle, so they share one weight.
-    """
-    shares = np.nan_to_num(changes).clip(-radius, radius) / radius
-    limits = NARROW_CHANGE_RADIUS * np.sqrt(1 - shares**2)
-    return changes.clip(-limits, limits)
-
-
 def _select_statistics(plan: EvaluationPlan, radius: float) -> dict[str, Statistic]:
     half_cap, weight = plan.loss_cap / 2, 8.0 if plan.measures_base_loss else 20.0
     statistics = {
         "change": Statistic(0.0, radius, weight, 0.8),
-        "narrow_change": Statistic(0.0, NARROW_CHANGE_RADIUS, weight, 0.25),
         "loss": Statistic(half_cap, half_cap, 3.0, 0.9),
         "example_share": Statistic(0.5, 0.5, 1.0, 0.0),
     }
@@ -243,5 +231,5 @@ def _select_statistics(plan: EvaluationPlan, radius: float) -> dict[str, Statist
 
 
 def _compute_weight_factor(statistics: dict[str, Statistic], name: str) -> float:
-    total_weight = sum(item.weight for key, item in statistics.items() if key != "narrow_change")
+    total_weight = sum(item.weight for item in statistics.values())
     return math.sqrt(total_weight / statistics[name].weight)

@@ -15,8 +15,8 @@ SITE_SAMPLE_NOTE_COUNT = 32
 # With privacy, a unit's change of the loss counts up to at least this, in both directions. That
 # holds a whole wrong answer, and a text that has become unlikely throughout.
 MIN_CHANGE_RADIUS = 5.0
-# The radius of `Comparison.narrow_change`. It holds the usual change of a text.
-NARROW_CHANGE_RADIUS = 1.0
+# An `example_share` above this many standard errors shows examples at its site.
+SITE_EXAMPLE_MARGIN = 4.0
 # The `Measurement.example_share` of changed notes for which no further release is allowed.
 UNKNOWN_EXAMPLE_SHARE = Estimate(1.0, 0.0)
 

@@ -44,7 +44,7 @@ class Version(Extensible, frozen=True):
     distance: float | None = None
     # The value of `Review.outlier_site` while this version is the baseline.
     outlier_site: int | None = None
-    # If `change` is from `Comparison.narrow_change`: the estimate that includes large changes.
+    # Only release 0.5.0 wrote this, if its `change` left out large changes.
     full_change: Estimate | None = None
     # What the newest lossy recovery before this version added to the number of updates.
     step_offset: int = 0
@@ -76,7 +76,8 @@ class HeldVersion(Extensible, frozen=True):
     baseline_step: int
     # The standard error of `value`. None if `value` is no change of the loss.
     error: float | None = None
-    # The site at which `value` was measured, if it is not a mean over sites.
+    # The site at which `value` was measured, if it is not a mean over sites. With UNVERIFIED, a
+    # site that reported `has_unmeasured_examples`.
     site: int | None = None
     # Whether its distance is within the limit, but too few sites gave an `example_share`.
     is_close: bool = False
@@ -154,7 +155,7 @@ class Review(Extensible, frozen=True):
     failed_check_count: int = 0
     # Whether the last measurement cleared `is_plain_text`, which its noise alone can do.
     was_plain_text: bool = False
-    # The evidence of large rises in a few notes that the next measurement inherits, in errors.
+    # Only release 0.5.0 wrote this.
     large_rise_score: float = 0.0
     # Whether a site may have added examples since the last measurement, so that distance is void.
     may_have_new_examples: bool = False
@@ -197,12 +198,12 @@ class Comparison(Extensible, frozen=True):
     pinned_repetitive_share: Estimate | None = None
     # As `change`, from the best version. Given if the plan has `measures_best_change`.
     best_change: Estimate | None = None
-    # With privacy: as `change` with at most a fifth of its noise, but without large changes.
+    # Only release 0.5.0 wrote this.
     narrow_change: Estimate | None = None
 
 
 class Measurement(Extensible, frozen=True):
-    """Only `comparison` and `example_share` depend on what the site's notes say."""
+    """With privacy, only `comparison` and `example_share` reveal anything about the notes."""
 
     comparison: Comparison | None = None
     # An `AbstentionCause` if a comparison or an `example_share` was due and is missing.
@@ -212,6 +213,8 @@ class Measurement(Extensible, frozen=True):
     repetition: float = 0.0
     # With privacy: the site's last release of `Comparison.example_share` for its current notes.
     example_share: Estimate | None = None
+    # Whether the site trains on examples, while `comparison` scored only plain text.
+    has_unmeasured_examples: bool = False
 
 
 class EvaluationReport(Extensible, frozen=True):
@@ -280,7 +283,6 @@ def forget_damage(review: Review) -> Review:
         severe_damage_count=0,
         overdue_damage_count=0,
         failed_check_count=0,
-        large_rise_score=0.0,
     )
 
 

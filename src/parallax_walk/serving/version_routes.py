@@ -6,6 +6,7 @@ import tempfile
 import threading
 import weakref
 import zipfile
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import IO
@@ -86,6 +87,10 @@ class VersionRoutes:
 
     async def list_versions(self, request: web.Request) -> web.Response:
         backend = self._backend
+        if backend.get_version() is None:
+            # A new site is still writing step 0.
+            with suppress(ReadRefusedError):
+                await backend.resolve_version(0)
         steps = list_withdrawn_steps(
             backend.get_manifest(), backend.get_newest_record()[0].published
         )

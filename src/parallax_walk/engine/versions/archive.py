@@ -18,7 +18,7 @@ from parallax_walk.engine.versions.broadcast import NeighborBroadcast
 from parallax_walk.engine.versions.governance import get_retention_reason, is_withdrawn
 from parallax_walk.engine.versions.read_leases import ReadLeases
 from parallax_walk.engine.versions.retention import select_retained_versions
-from parallax_walk.engine.versions.review import is_verdict_pending
+from parallax_walk.engine.versions.review import has_unpooled_report, is_verdict_pending
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.initial import InitialWeights
 from parallax_walk.engine.weights.sources import get_acceptor_sites
@@ -171,7 +171,7 @@ class Archive:
         """Return the versions whose files this site should have, the most urgent first."""
         anchor, rollback = self._replica.anchor, self._context.manifest.rollback
         versions = [anchor.published]
-        if is_verdict_pending(anchor):
+        if is_verdict_pending(anchor) or has_unpooled_report(anchor):
             versions.append(anchor.staged)
         if rollback is not None and rollback.serial > anchor.rollback_serial:
             versions.append(rollback.version)

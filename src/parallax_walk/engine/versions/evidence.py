@@ -17,12 +17,13 @@ from parallax_walk.engine.versions.pooling import (
     pool_estimates,
 )
 from parallax_walk.engine.versions.review import count_members
+from parallax_walk.evaluation.types import SITE_EXAMPLE_MARGIN
 from parallax_walk.protocol.versions import AbstentionCause, Comparison, Estimate, EvaluationReport
 
 # A string that two sites each have in this share of their notes is a template, not damage.
 MIN_REPETITIVE_SHARE = 0.1
-# An `example_share` above this many standard errors shows examples: pooled, and at any one site.
-POOLED_EXAMPLE_MARGIN, SITE_EXAMPLE_MARGIN = 3.0, 4.0
+# A pooled `example_share` above this many standard errors shows examples.
+POOLED_EXAMPLE_MARGIN = 3.0
 
 
 class Evidence(NamedTuple):
@@ -43,8 +44,6 @@ class Evidence(NamedTuple):
     outlier_site: int | None = None
     # The change from the best version, if that was measured.
     best_change: Estimate | None = None
-    # As `Version.full_change`.
-    full_change: Estimate | None = None
 
 
 def pool_reports(
@@ -110,7 +109,7 @@ def replace_change(report: EvaluationReport, name: str) -> EvaluationReport:
         return report
     comparison = None
     if (item := report.comparison) and (change := getattr(item, name)):
-        comparison = replace(item, change=change, narrow_change=None)
+        comparison = replace(item, change=change)
     measurement = replace(report.measurement, comparison=comparison, distance=None)
     return replace(report, measurement=measurement)
 

@@ -4,6 +4,7 @@ from msgspec.structs import asdict
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.versions.governance import is_withdrawn
+from parallax_walk.engine.versions.planning import ERROR_MARGIN
 from parallax_walk.engine.versions.review import (
     get_current_hold,
     get_review,
@@ -60,6 +61,11 @@ def explain_hold(manifest: Manifest, held: HeldVersion) -> str:
     if held.cause == HoldCause.UNVERIFIED and held.error is None:
         return "it is not verified by its distance, and too few sites measured its loss"
     site_id = None if held.site is None else manifest.sites[held.site].site_id
+    if held.cause == HoldCause.UNVERIFIED and site_id is not None:
+        return (
+            f"{site_id} trains on examples and holds none out, so nothing measures them; import "
+            "further examples there with a --held-out-fraction above 0"
+        )
     template = _HOLD_TEMPLATES.get(held.cause, "another release held it for {cause}")
     return template.format(**asdict(held) | {"site": site_id})
 
@@ -105,11 +111,25 @@ def explain_missing_retained(manifest: Manifest, stored: list[Version]) -> str |
     )
 
 
+def _explain_noise(manifest: Manifest, held: HeldVersion) -> list[str]:
+    """Explain an error under which even an unchanged loss is held more often than not."""
+    limit = manifest.evaluation.max_loss_increase
+    margin = ERROR_MARGIN * (held.error or 0.0)
+    if held.cause != HoldCause.UNVERIFIED or held.site is not None or margin <= limit:
+        return []
+    return [
+        f"the evidence is too noisy: it verifies only a loss that has fallen by "
+        f"{margin - limit:.2f} or more, and an unchanged loss needs an error below "
+        f"{limit / ERROR_MARGIN:.2f}"
+    ]
+
+
 def explain_publication(manifest: Manifest, record: Record) -> str | None:
     """Return which evidence is missing for new versions and how to supply it, or None."""
     review, held, parts = get_review(manifest, record), get_current_hold(record), []
     if held is not None:
         parts.append(f"step {held.step} is not published: {explain_hold(manifest, held)}")
+        parts += _explain_noise(manifest, held)
     if review.may_have_new_examples:
         parts.append("a site may have added examples, so publication requires a measurement")
     is_waiting = (

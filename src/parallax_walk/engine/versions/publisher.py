@@ -26,6 +26,7 @@ from parallax_walk.engine.versions.governance import replace_excluded_best
 from parallax_walk.engine.versions.review import (
     get_current_hold,
     get_review,
+    has_unpooled_report,
     is_damage_lasting,
     is_evidence_missing,
     is_same_source,
@@ -182,8 +183,7 @@ class Publisher:
             if source == review.loss_source and not self._is_retry_due(parent, current):
                 return fields
             # The last version of an idle walk gets another verdict.
-            review = replace(review, held=review.held[:-1], retry_count=review.retry_count + 1)
-            return fields._replace(review=review)
+            return fields._replace(review=_reopen_verdict(review))
         else:
             is_idle = is_walk_paused(manifest, parent) or not trainable_count
             due_count = get_update_count(review.next_measurement_step, parent.step_offset)
@@ -195,6 +195,11 @@ class Publisher:
             is_due = (age_s >= share * interval_s or is_idle) and (
                 may_be_close or current.step >= review.next_measurement_step
             )
+            if not is_due and has_unpooled_report(parent):
+                # The pacing protects the site that has paid. The others can still join its report.
+                is_retry_due = age_s >= (review.retry_count + 2) * interval_s
+                if self._is_retry_due(parent, current) if is_idle else is_retry_due:
+                    return fields._replace(review=_reopen_verdict(review))
         if is_due and current.step > parent.staged.step:
             return VersionFields(current, parent.published, replace(review, retry_count=0))
         return fields
@@ -263,6 +268,10 @@ class Publisher:
                 if is_damage_lasting(context.manifest, record):
                     cause = explain_damage_pause(context.manifest, record)
                     context.log_event(events.WalkPausedByDamage(cause=cause))
+
+
+def _reopen_verdict(review: Review) -> Review:
+    return replace(review, held=review.held[:-1], retry_count=review.retry_count + 1)
 
 
 def get_version_fields(record: Record) -> VersionFields:

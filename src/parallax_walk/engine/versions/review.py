@@ -123,6 +123,13 @@ def is_evidence_missing(record: Record) -> bool:
     return held is not None and held.cause == HoldCause.UNVERIFIED
 
 
+def has_unpooled_report(record: Record) -> bool:
+    """Return whether the staged version is held because only one site has paid to measure it."""
+    review = record.review
+    is_paid = review.unpooled_report is not None and review.charged_step == record.staged.step
+    return is_paid and is_evidence_missing(record) and review.held[-1].error is None
+
+
 def is_damage_lasting(manifest: Manifest, record: Record) -> bool:
     review, max_count = record.review, manifest.evaluation.max_held_count
     return (

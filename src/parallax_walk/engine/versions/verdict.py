@@ -20,7 +20,6 @@ from parallax_walk.engine.versions.evidence import (
     subtract_estimates,
 )
 from parallax_walk.engine.versions.governance import is_withdrawn
-from parallax_walk.engine.versions.narrow_change import select_change
 from parallax_walk.engine.versions.planning import (
     ERROR_MARGIN,
     compute_next_measurement_step,
@@ -33,7 +32,7 @@ from parallax_walk.engine.versions.review import (
     get_unranked_best,
     is_private_source,
 )
-from parallax_walk.evaluation.types import MIN_CHANGE_RADIUS, NARROW_CHANGE_RADIUS
+from parallax_walk.evaluation.types import MIN_CHANGE_RADIUS
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import (
@@ -56,6 +55,8 @@ IMPROVEMENT_MARGIN = 2.5
 MAX_UNPACED_COUNT = 3
 # A private change above this share of its clipping radius stands for any larger one.
 SATURATED_RADIUS_SHARE = 0.75
+# With privacy, this rise of the loss of plain text is always severe.
+SEVERE_TEXT_DECLINE = 0.75
 # Multiples of `evaluation.max_loss_increase`: the limit at any one site, and the limit above the
 # base model, which is also what the other sites may lose if one site makes a version the best.
 SITE_LIMIT_FACTOR, NARROW_LIMIT_FACTOR = 4.0, 0.5
@@ -96,14 +97,14 @@ def judge_version(
     held = HeldVersion(version.step, HoldCause.UNVERIFIED, 0.0, baseline_step)
     if evidence:
         review = _record_first_evidence(manifest, review, evidence, bool(has_examples))
-        if distance > get_max_distance(manifest, review):
-            # A close version that is barely verified would leave no distance for its successors.
-            review, evidence = select_change(manifest, review, reports, evidence)
         version = _set_loss(version, evidence.loss, evidence.accuracy)
         held = replace(held, value=evidence.change.value, error=evidence.change.error)
         repetition = statistics.median_high(item.repetition for item in measurements)
         if damage := _find_damage(manifest, review, evidence, repetition, held):
             return _hold_damaged_version(manifest, review, evidence, damage, record.published)
+        for report in reports:
+            if report.measurement and report.measurement.has_unmeasured_examples:
+                return _hold_version(review, replace(held, site=report.site))
         limit = manifest.evaluation.max_loss_increase - review.baseline_regret
         bound = evidence.change.value + _compute_publication_margin(review) * evidence.change.error
         if max(bound, evidence.change_without_best.value) <= limit:
@@ -111,7 +112,6 @@ def judge_version(
                 version,
                 compared_step=baseline_step,
                 change=evidence.change,
-                full_change=evidence.full_change,
                 outlier_site=evidence.outlier_site,
             )
             review = _rank_former_best(_select_best(manifest, review, version, evidence))
@@ -274,8 +274,9 @@ def _get_severe_decline(review: Review, limit: float) -> float:
     decline = limit + _get_baseline_gain(review) / 2
     if not is_private_source(review.loss_source):
         return decline
-    radius = NARROW_CHANGE_RADIUS if review.is_plain_text else MIN_CHANGE_RADIUS
-    return min(decline, SATURATED_RADIUS_SHARE * radius)
+    if review.is_plain_text:
+        return min(decline, SEVERE_TEXT_DECLINE)
+    return min(decline, SATURATED_RADIUS_SHARE * MIN_CHANGE_RADIUS)
 
 
 def _get_baseline_gain(review: Review) -> float:
