@@ -34,6 +34,9 @@ own entry, because its consortium already restores that spending. So a site with
 the file's path fails for two containers with equal paths. The copy beside the budget file names the enrolment that last used it, and that entry
 keeps only what the file has lost since.
 
+**Pacing.** The first version shared only the costs. On real nodes the second task then stayed within the limit, but spread the last 1% over
+all its planned visits, which were nearly pure noise. The entries therefore also count visits, as one budget file does across consortia.
+
 **Different limits.** A Rényi cost bounds lower orders only. The node stores its costs at all orders up to 16, which covers every epsilon from 2 at the
 default delta. A worker's charge stores only the orders in use, to keep its cost low.
 

@@ -79,6 +79,15 @@ def test_second_consortium_gets_the_rest(tmp_path, notes_directory, operation, s
     assert charge_steps(second, mechanism=mechanism) == MAX_STEP_COUNT - 5
 
 
+def test_visits_of_all_enrolments_count_towards_the_plan(tmp_path, notes_directory):
+    first, second = (enrol_site(tmp_path / name, notes_directory) for name in ("first", "second"))
+    for budget, position in ((first, 1), (first, 2), (second, 1)):
+        budget.charge_release(STEP, SETTINGS, position)
+        budget.verify_history(position)
+        share_spending(budget)
+    assert second.shared.count_visits(second.files.read_history(), SETTINGS) == 3
+
+
 def test_status_names_the_other_use_and_writes_nothing(tmp_path, notes_directory):
     first = enrol_site(tmp_path / "first", notes_directory)
     charge_steps(first, 5)

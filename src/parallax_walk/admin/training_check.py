@@ -81,7 +81,8 @@ def read_spent_cost(config: NodeConfig, manifest: Manifest) -> float:
 
 def plan_next_step(config: NodeConfig, manifest: Manifest, unit_count: int) -> SitePlan:
     """Raise PrivacyBudgetError if the budget is spent."""
-    visit_count = open_site_budget(config, manifest).files.read_history().committed_visit_count
+    budget = open_site_budget(config, manifest)
+    visit_count = budget.shared.count_visits(budget.files.read_history(), manifest.training.privacy)
     spent = read_spent_cost(config, manifest)
     return plan_step(manifest.training, unit_count, spent, committed_visit_count=visit_count)
 

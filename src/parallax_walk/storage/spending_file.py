@@ -33,6 +33,8 @@ class SpendingEntry(msgspec.Struct, frozen=True):
     has_ended: bool = False
     # Whether a later enrolment has taken over the budget file, and with it a part of the costs.
     has_successor: bool = False
+    # The committed private visits, which pace what is left of the budget.
+    visit_count: int = 0
 
 
 class NotesSpending(msgspec.Struct):

@@ -12,11 +12,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.storage.continuity import KERNEL_BOOT_ID_PATH
 from parallax_walk.storage.spending_file import SpendingEntry, SpendingFile
-from parallax_walk.training.privacy.accountant import RenyiFilter
+from parallax_walk.training.privacy.accountant import RenyiFilter, create_filter
 from parallax_walk.training.privacy.history import UNBOUNDED_COST, History
 from parallax_walk.training.privacy.plan import create_budget_error
 
@@ -35,6 +36,7 @@ class OtherSpending(NamedTuple):
     budget_files: tuple[str, ...] = ()
     # Why `costs` may be too low. Nothing may be released then.
     error: str | None = None
+    visit_count: int = 0
 
     def list_filter_costs(
         self, history: History, split: Split, accountant: RenyiFilter
@@ -79,6 +81,11 @@ class SharedSpending:
         entries = self.read_entries()
         self._join_entries(entries, history, accountant)
         return self._sum_others(entries, accountant)
+
+    def count_visits(self, history: History, settings: PrivacySettings) -> int:
+        """Return the committed private visits of all enrolments."""
+        others = self.read_others(history, create_filter(settings.epsilon, settings.delta))
+        return history.committed_visit_count + others.visit_count
 
     def record_charge(self, history: History, split: Split, accountant: RenyiFilter) -> float:
         """Store `history` with its new charge and return the total, or raise PrivacyBudgetError."""
@@ -163,7 +170,8 @@ class SharedSpending:
         }
         has_ended = previous.has_ended or bool(previous.boot_id)
         previous = replace(previous, costs=costs, has_ended=has_ended, has_successor=True)
-        _set_entry(entries, key, previous)
+        visit_count = max(0, previous.visit_count - history.committed_visit_count)
+        _set_entry(entries, key, replace(previous, visit_count=visit_count))
 
     def _update_own_entry(
         self,
@@ -188,7 +196,9 @@ class SharedSpending:
             for split in SPLITS:
                 for order, cost in costs[split].items():
                     costs[split][order] = max(cost, _get_bound(previous.costs[split], order))
-        _set_entry(entries, self._enrolment_id, SpendingEntry(0, self._budget_file, costs, boot_id))
+        visit_count = history.committed_visit_count
+        entry = SpendingEntry(0, self._budget_file, costs, boot_id, visit_count=visit_count)
+        _set_entry(entries, self._enrolment_id, entry)
 
     def _sum_others(self, entries: Entries, accountant: RenyiFilter) -> OtherSpending:
         others, order = self._select_others(entries), accountant.order
@@ -211,7 +221,8 @@ class SharedSpending:
             "so the site neither trains nor reports; start that node on these notes or, if it "
             "never runs again, run `parallax site declare-budget`"
         )
-        return OtherSpending(costs, budget_files, error if names else None)
+        visit_count = sum(entry.visit_count for entry in others.values())
+        return OtherSpending(costs, budget_files, error if names else None, visit_count)
 
 
 def _set_entry(entries: Entries, key: str, entry: SpendingEntry) -> None:
