@@ -1,4 +1,4 @@
-# A rebuilt site enrolled again if no copy of its enrolment survived (partly open)
+# A rebuilt site enrolled again if no copy of its enrolment survived
 
 **Found by** an independent test of the enrolment fixes. In each case a site declined "privacy off", lost its enrolment file, and
 then released updates without noise:
@@ -18,9 +18,13 @@ even after the change is undone.
 **Cost.** A site that first starts with such a manifest must set its limits in `node.toml`. Every change that 0.4.0
 signed counts as a weakening, because its manifests record none.
 
-**What no fix can detect.** In the third case, every file of the site, the members and the authority equals that of a consortium that never had the
-stricter manifest. Any rule that stops the site also stops every founder of that consortium, so no site could train on defaults. The same holds for a site
-that is rebuilt with an older and weaker manifest than its first: without a copy, it equals a site that first starts with that manifest.
+**The third case** was first thought undetectable, because every file equals that of a consortium that never had the stricter manifest. The contents
+do, but the restore leaves two traces, and either now counts as a weakening. The authority records its archive's inode and ctime at each signature, which no copy reproduces. A disk image keeps
+those, but restoring the members takes a recovery with a possible loss.
 
-**Tests.** `test_rebuilt_site_waits_if_a_restored_minority_had_its_guarantee` and the two tests after it, and the expected failure
-in `tests/node/test_consent.py`.
+Writing default limits into `node.toml` at `site init` would not have helped: the site had enrolled under a limit below the default.
+
+**What no fix can detect.** A site that is rebuilt with an older and weaker manifest than its first, while no member has a copy, equals a site that first starts with that manifest.
+
+**Tests.** `test_rebuilt_site_waits_if_a_restored_minority_had_its_guarantee` and the two tests after it, `test_restored_authority_lists_no_site_that_has_declined`
+and `test_site_without_an_enrolment_needs_its_own_limits_after_a_recovery`.

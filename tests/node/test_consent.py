@@ -212,7 +212,8 @@ def test_limit_that_is_raised_while_privacy_is_off_is_a_weakening(tmp_path, assi
     assert "this raises" in changes.describe_weakened_privacy(plain, raised)[0]
 
 
-def test_site_whose_guarantee_was_never_weakened_enrols_after_a_recovery():
+def test_site_without_an_enrolment_needs_its_own_limits_after_a_recovery():
+    """An authority that was restored from a disk image lists the site as unweakened."""
     simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False)
     [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
     others = simulation.list_others([site])
@@ -232,7 +233,7 @@ def test_site_whose_guarantee_was_never_weakened_enrols_after_a_recovery():
     backup.start()
     simulation.loop.run_for(5)
     assert simulation.hosts[site].engine.replica.anchor.lossy_generation
-    assert consent.get_refusal(simulation.manifest) is None
+    assert "enrolment is lost" in consent.get_refusal(simulation.manifest)
 
 
 def test_rebuilt_site_waits_if_a_restored_minority_had_its_guarantee():
@@ -282,7 +283,6 @@ def test_founder_is_told_how_to_accept_a_weakening_before_its_first_start(tmp_pa
     assert get_refusal(**tomllib.loads(settings)) is None
 
 
-@pytest.mark.xfail(strict=True, reason="the restore erases the manifests that show the weakening")
 def test_restored_authority_lists_no_site_that_has_declined(tmp_path):
     authority = create_consortium(tmp_path, 4)
 

@@ -30,6 +30,8 @@ from parallax_walk.config.signed_manifest import sign_manifest, verify_manifest
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.storage.files import write_file
 
+_ARCHIVE_IDENTITY_NAME = "archive-identity"
+
 
 class Authority:
     """Only the methods that sign read `ca.key`."""
@@ -116,12 +118,17 @@ class Authority:
         ancestors = {item for parent in parents for item in (*parent.ancestors, parent.identifier)}
         serial = max(parent.serial for parent in (changed, *conflicting)) + 1
         first = self.verify_manifest(self._list_manifest_files()[0].read_bytes())
+        site_ids = list_unweakened_site_ids([newest, *conflicting], changed)
+        if self._may_lack_manifests():
+            # A lost manifest may have weakened the privacy of every site that existed by then.
+            earlier_ids = {site.site_id for site in newest.sites}
+            site_ids = tuple(item for item in site_ids if item not in earlier_ids)
         successor = msgspec.structs.replace(
             changed,
             initial_training=changed.initial_training or first.training,
             serial=serial,
             ancestors=tuple(sorted(ancestors)),
-            unweakened_site_ids=list_unweakened_site_ids([newest, *conflicting], changed),
+            unweakened_site_ids=site_ids,
         )
         if changed.identifier not in [item.identifier for item in (newest, *conflicting)]:
             raise ConfigurationError(
@@ -174,6 +181,16 @@ class Authority:
         # The exclusive write prevents two commands from signing different manifests as `serial`.
         write_file(self.directory / "manifests" / f"{serial:08d}.json", signed, overwrite=False)
         write_file(self.manifest_file, signed)
+        write_file(self.directory / _ARCHIVE_IDENTITY_NAME, self._read_archive_identity())
+
+    def _may_lack_manifests(self) -> bool:
+        """Return False only if the archive was not copied or restored since the last signature."""
+        path = self.directory / _ARCHIVE_IDENTITY_NAME
+        return not path.exists() or path.read_bytes() != self._read_archive_identity()
+
+    def _read_archive_identity(self) -> bytes:
+        status = (self.directory / "manifests").stat()
+        return b"%d %d\n" % (status.st_ino, status.st_ctime_ns)
 
 
 def complete_signature(directory: Path) -> None:
