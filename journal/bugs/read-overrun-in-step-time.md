@@ -24,5 +24,9 @@ stalled, but finished 20 of 20 samples with three and none with four. Members se
 Every fixed limit has such a pair of stores. A random limit, as for overflow, would need one unit to change the number of stalled units by a bounded amount.
 A disk gives no such bound: one unit's notes decide on which pages all later notes lie.
 
+Reading before the turn, and skipping the turn if the sample is not ready, changes nothing either. A prepared visit already reads ahead, and a stall that ends before the token arrives is
+hidden. One that outlasts it shows as a skip instead of a delay. The limit is therefore stated in the manual: a delay is a power of two times the reserve, and belongs to a sample that is never used.
+
 **Test.** `test_sample_whose_reading_overran_is_not_used`, `test_disk_that_stalls_on_one_note_does_not_show_in_the_duration` and
-`test_disk_that_stalls_on_a_few_notes_of_a_large_sample_does_not_overrun`. An expected failure after it shows many stalls.
+`test_disk_that_stalls_on_a_few_notes_of_a_large_sample_does_not_overrun`.
+`test_overrun_reveals_only_a_power_of_two_and_nothing_about_the_used_sample` asserts the bound that holds for more stalls.
