@@ -41,5 +41,9 @@ class UntrainableNotesError(ConfigurationError):
     """Most of a site's notes give no row, so its visits fail until the notes or settings change."""
 
 
+class MachineFaultError(WorkerError):
+    """A computation gave a result that no healthy machine can give."""
+
+
 class PrivacyBudgetError(WorkerError):
     """A release would exceed the site's differential privacy budget."""

@@ -12,7 +12,7 @@ from parallax_walk.errors import WorkerError
 # float32 represents every grid point below this value.
 VALUE_LIMIT = 2**24
 # The largest relative difference between the requested step of the deltas and the selected one.
-_STEP_TOLERANCE = 0.05
+STEP_TOLERANCE = 0.05
 
 
 class UpdateGrid(NamedTuple):
@@ -34,7 +34,7 @@ def select_update_grid(
         return UpdateGrid(delta_step)
     ratio = max(1, round(grid_step / delta_step))
     scale = ratio * delta_step / grid_step
-    while abs(round(scale) - scale) > _STEP_TOLERANCE * scale:
+    while abs(round(scale) - scale) > STEP_TOLERANCE * scale:
         ratio, scale = 2 * ratio, 2 * scale
     if ratio > 1:
         check_magnitude(get_magnitude(values) * ratio)

@@ -13,7 +13,7 @@ from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH
 from parallax_walk.adapter.grid import check_magnitude
 from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import IntegerArray, get_magnitude
-from parallax_walk.errors import WorkerError
+from parallax_walk.errors import MachineFaultError
 from parallax_walk.training.update import DeltasCallback
 
 # Slices of this length stay in the CPU cache, and bound the temporary memory on a GPU.
@@ -37,7 +37,7 @@ def round_update(
 ) -> IntegerArray:
     """Return the rounded difference of `weights` from `parent`, and overwrite `weights`.
 
-    Raises WorkerError if the update is not finite, or its root mean square exceeds `max_size`.
+    Raises MachineFaultError unless the update's root mean square is at most `max_size`.
     `parent` is in grid steps, and `max_size` and the result in units of `delta_scale` grid steps.
     A CPU is slow enough at this that `report_deltas` lets the first segments leave while the
     others are rounded.
@@ -63,7 +63,7 @@ def round_update(
         output.copy_(update.add_(update.sign(), alpha=1 - threshold).clamp_(-limit, limit))
     size = math.sqrt(squared_norm.item() / len(weights))
     if not size <= max_size:
-        raise WorkerError(
+        raise MachineFaultError(
             f"the update is refused: its root mean square is {size:.3g} grid steps, "
             f"and the limit is {max_size:.3g}"
         )
@@ -83,7 +83,9 @@ def round_change(
     delta_step = grid_step * delta_scale
     magnitude = max(bound.abs().item() for bound in change.aminmax()) / delta_step
     if not magnitude < 2**31:
-        raise WorkerError(f"the update is refused: a weight changes by {magnitude} grid steps")
+        raise MachineFaultError(
+            f"the update is refused: a weight changes by {magnitude} grid steps"
+        )
     deltas = torch.empty_like(change, dtype=_select_type(magnitude + 1))
     slices = _stream_slices(deltas, grid_step, delta_scale, block_indices, report_deltas, change)
     for part, output in slices:

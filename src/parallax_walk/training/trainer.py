@@ -29,6 +29,8 @@ class VisitRequest(NamedTuple):
     report_deltas: DeltasCallback | None = None
     # With lookahead, `values` are an ancestor's, and up to this many updates precede this one.
     age: int = 0
+    # Whether a private visit is charged once its update is complete, and not during its passes.
+    defers_charge: bool = False
 
     def has_time_for_step(self, previous_start: float) -> bool:
         """Return whether a step as long as the one that began at `previous_start` would fit."""

@@ -150,6 +150,9 @@ class Failed(Message, frozen=True):
     is_budget_spent: bool = False
     # Set if the site has too few notes for a visit.
     contribution: Contribution | None = None
+    # Set if the site should take no visit for this long.
+    retry_s: float | None = None
+    is_machine_fault: bool = False
     has_untrainable_notes: bool = False
 
 

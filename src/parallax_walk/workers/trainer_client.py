@@ -13,7 +13,7 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import ParallaxError, WorkerError
+from parallax_walk.errors import MachineFaultError, ParallaxError, WorkerError
 from parallax_walk.training.contribution import Contribution
 from parallax_walk.training.padding import DEADLINE_GRACE_S
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
@@ -244,8 +244,16 @@ class TrainerClient:
         elif message.contribution is not None or message.has_untrainable_notes:
             self.contribution = message.contribution
             self._set_refusal(message.error)
-            asyncio.get_running_loop().call_later(NOTE_RETRY_S, self._retry_notes)
-        self._finish_visit(WorkerError(message.error))
+            asyncio.get_running_loop().call_later(NOTE_RETRY_S, self._retry_visit)
+        elif message.retry_s is not None:
+            self._set_refusal(message.error)
+            delay_s = min(message.retry_s, NOTE_RETRY_S)
+            asyncio.get_running_loop().call_later(delay_s, self._retry_visit)
+        elif message.is_machine_fault and self._runner is not None:
+            # A new worker loads the model again, which repairs a bit that flipped in its memory.
+            asyncio.get_running_loop().call_soon(self._runner.connection.fail, message.error)
+        error_type = MachineFaultError if message.is_machine_fault else WorkerError
+        self._finish_visit(error_type(message.error))
 
     def _finish_visit(self, result: TrainedUpdate | ParallaxError) -> None:
         callback, self._callback = self._callback, None
@@ -260,7 +268,7 @@ class TrainerClient:
             self._cancelled_watchdog.cancel()
             self._cancelled_watchdog = None
 
-    def _retry_notes(self) -> None:
+    def _retry_visit(self) -> None:
         self._retried_refusal = self._refusal
         self._set_refusal(None)
 

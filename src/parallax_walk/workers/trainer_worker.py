@@ -7,6 +7,7 @@ from parallax_walk.adapter.update import Update
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import (
     ConfigurationError,
+    MachineFaultError,
     ParallaxError,
     PrivacyBudgetError,
     UntrainableNotesError,
@@ -18,6 +19,7 @@ from parallax_walk.training.contribution import store_slow_contribution
 from parallax_walk.training.loading import load_pages
 from parallax_walk.training.padding import PassTimer
 from parallax_walk.training.plain_trainer import PlainTrainer
+from parallax_walk.training.privacy.attempts import UncommittedVisitsError, record_attempt
 from parallax_walk.training.privacy.budget import open_budget
 from parallax_walk.training.privacy.visit import PrivateTrainer
 from parallax_walk.training.trainer import (
@@ -118,7 +120,11 @@ class TrainerWorker:
             age=message.age,
         )
         try:
-            reply = self._run_visit(request)
+            if request.settings.privacy.enabled:
+                with record_attempt(self._budget.path, request.data_position) as defers_charge:
+                    reply = self._run_visit(request._replace(defers_charge=defers_charge))
+            else:
+                reply = self._run_visit(request)
         except ParallaxError as error:
             # Any other exception ends the worker, which frees its memory and resets CUDA.
             self._model.clear_gradients()
@@ -127,6 +133,8 @@ class TrainerWorker:
                 is_budget_spent=isinstance(error, PrivacyBudgetError),
                 contribution=error.contribution if isinstance(error, TooFewNotesError) else None,
                 has_untrainable_notes=isinstance(error, UntrainableNotesError),
+                retry_s=error.remaining_s if isinstance(error, UncommittedVisitsError) else None,
+                is_machine_fault=isinstance(error, MachineFaultError),
             )
             self._channel.send(failure)
             self._channel.send(Finished(None))

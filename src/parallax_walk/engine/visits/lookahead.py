@@ -13,9 +13,10 @@ from parallax_walk.engine.visits.early_update import EarlyUpdate, encode_early_u
 from parallax_walk.engine.visits.early_visit import EarlyVisit, is_in_same_line
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.visits.ready_sites import ReadySites
+from parallax_walk.engine.visits.update_job import check_result
 from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.errors import ParallaxError
+from parallax_walk.errors import MachineFaultError, ParallaxError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Ancestor, Record
 from parallax_walk.training.update import TrainedUpdate
@@ -113,6 +114,7 @@ class Lookahead:
             and self._replica.has_rejoined
             and context.host.trainer.is_ready()
             and not context.is_draining
+            and not context.visit_backoff.is_excluded_for_fault
             and context.manifest.serial == tail.manifest_serial
             and not self._publisher.is_walk_idle(tail)
             and self._publisher.get_pending_rollback(tail) is None
@@ -145,12 +147,13 @@ class Lookahead:
         self._set_visit(visit)
         # `start_visit` resets `has_removed_notes`, which then no longer covers an earlier result.
         self._proposed = None
+        step = record.update_count + max_age
         context.host.trainer.start_visit(
             manifest,
             entry.weights,
-            record.update_count + max_age,
+            step,
             position,
-            partial(self._finish_visit, visit),
+            lambda result: self._finish_visit(visit, check_result(manifest, step, max_age, result)),
             age=max_age,
         )
         context.log_event(events.EarlyVisitStarted(step=record.step, max_age=max_age))
@@ -169,6 +172,9 @@ class Lookahead:
         return max(records, key=lambda record: record.slot, default=None)
 
     def _finish_visit(self, visit: EarlyVisit, result: TrainedUpdate | ParallaxError) -> None:
+        if isinstance(result, MachineFaultError):
+            self._context.log_event(events.VisitFailed(visit.ancestor.slot + 1, str(result)))
+            self._context.visit_backoff.record_fault(str(result))
         if isinstance(result, ParallaxError):
             self._store_result(visit, result)
             return
@@ -216,6 +222,8 @@ class Lookahead:
             cause = "the data position changed"
         elif visit.manifest_serial != context.manifest.serial:
             cause = "the manifest changed"
+        elif context.visit_backoff.is_excluded_for_fault:
+            cause = "the machine is faulty"
         elif context.host.trainer.has_removed_notes():
             cause = "notes were removed"
         elif context.get_time() > visit.started_at + lifetime_s:

@@ -21,11 +21,11 @@ from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.visits.record_builder import RecordBuilder
 from parallax_walk.engine.visits.region_mixing import AgreementMeter, plan_run_limits
-from parallax_walk.engine.visits.update_job import UpdateJob
+from parallax_walk.engine.visits.update_job import UpdateJob, check_result
 from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.errors import ParallaxError, WorkerError
+from parallax_walk.errors import MachineFaultError, ParallaxError, WorkerError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Entry, Kind, Record, Visit
 from parallax_walk.training.update import TrainedUpdate
@@ -127,8 +127,10 @@ class Turn:
                 self._replace_weights(weights, base, Outcome(Kind.MEMBERSHIP))
             elif self._builder.has_pending_change(chain):
                 self._outcome = Outcome(Kind.MEMBERSHIP)
-        elif context.disk.is_hung or not (
-            context.host.trainer.is_ready() or self._lookahead.has_result
+        elif (
+            context.disk.is_hung
+            or context.visit_backoff.is_excluded_for_fault
+            or not (context.host.trainer.is_ready() or self._lookahead.has_result)
         ):
             self._outcome = Outcome(Kind.SKIP)
         elif self._get_depth():
@@ -212,12 +214,13 @@ class Turn:
     def _start_visit(self, base: CachedWeights) -> None:
         context, job = self._context, self._create_job(base)
         position = get_data_position(self.walk, context.site)
+        check = partial(check_result, context.manifest, self.parent.update_count, 0)
         context.host.trainer.start_visit(
             context.manifest,
             base.weights,
             self.parent.update_count,
             position,
-            job.finish,
+            lambda result: job.finish(check(result)),
             job.send_deltas,
         )
         context.host.clock.call_later(PLANNING_DELAY_S, self._plan_handoff)
@@ -318,6 +321,8 @@ class Turn:
         context = self._context
         context.log_event(events.VisitFailed(slot=self.parent.slot + 1, cause=str(error)))
         context.visit_backoff.record_failure(context.get_time() - self.received_at)
+        if isinstance(error, MachineFaultError):
+            context.visit_backoff.record_fault(str(error))
         context.suspensions.record_turn()
         self._outcome = Outcome(Kind.SKIP)
 

@@ -5,13 +5,29 @@ from functools import partial
 
 from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.diff_sender import UpdatePush
-from parallax_walk.errors import ParallaxError
+from parallax_walk.errors import MachineFaultError, ParallaxError
 from parallax_walk.training.update import TrainedUpdate
+from parallax_walk.training.update_limit import check_update, compute_norm_limit
 
 JobCallback = Callable[[TrainedUpdate | None, CachedWeights | ParallaxError], None]
+
+
+def check_result(
+    manifest: Manifest, step: int, age: int, result: TrainedUpdate | ParallaxError
+) -> TrainedUpdate | ParallaxError:
+    """Return `result`, or an error in place of an update beyond its limit."""
+    if isinstance(result, TrainedUpdate):
+        count, step_count = manifest.model.parameter_count, result.visit.step_count
+        limit = compute_norm_limit(manifest.training, count, step, step_count, age)
+        try:
+            check_update(result.update, limit)
+        except MachineFaultError as error:
+            return error
+    return result
 
 
 class UpdateJob:

@@ -86,6 +86,11 @@ class WeightCache:
             self._entries[weights_hash] = entry
         return entry
 
+    def peek_weights(self, weights_hash: bytes) -> Weights | None:
+        """Unlike `get`, this does not count as a use."""
+        entry = self._entries.get(weights_hash)
+        return entry.weights if entry else None
+
     def list_newest(self, count: int) -> list[Weights]:
         return [entry.weights for entry in reversed(self._entries.values())][:count]
 

@@ -11,6 +11,7 @@ from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.engine.weights.follower import Follower, get_save_purpose
 from parallax_walk.engine.weights.server import WeightServer
 from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
+from parallax_walk.engine.weights.update_check import UpdateCheck
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, PUBLICATION_PRIORITY
 from parallax_walk.protocol.chain import Chain
@@ -28,6 +29,7 @@ class WeightStore:
         self._fetcher = fetcher = Fetcher(context, cache, files, inbox)
         self._server = WeightServer(context, cache, files, inbox, fetcher)
         self._follower = Follower(context, cache, files, inbox, fetcher)
+        self.update_check = UpdateCheck(context, cache)
 
     @property
     def is_busy(self) -> bool:

@@ -8,6 +8,7 @@ import torch
 
 from parallax_walk.adapter.update import BLOCK_LENGTH, count_block_values, count_blocks
 from parallax_walk.adapter.weights import IntegerArray
+from parallax_walk.errors import MachineFaultError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.training.batches import IGNORED_LABEL, Batch
 from parallax_walk.training.memory import MemoryFit
@@ -38,7 +39,7 @@ ROW_NORM = 0.999 * CLIPPING_NORM
 FULL_ERROR = 0.5
 # A shorter gradient is not scaled up further, which keeps its norm far from an underflow.
 _MIN_GRADIENT_NORM = 1e-6
-_PROBE_SHAPE = (3, 7)
+_PROBE_SHAPE, _PROBE_WEIGHT = (3, 7), 1e-4
 # Larger micro-batches are no faster. By `Tensor.is_cuda`.
 _MAX_TOKEN_COUNTS = {False: 1536, True: 16384}
 # Bounds the float32 copy of bfloat16 row gradients, in elements.
@@ -108,6 +109,26 @@ class RowClipper:
                     gradients = gradients.index_select(1, blocks)
                 _add_clipped_rows(clipped_sum, gradients, errors)
         return clipped_sum[: self.count_weights(block_indices)]
+
+    def check_gradient(self, batch: Batch) -> None:
+        """Raise MachineFaultError unless the one row of `batch`, which is public, has a gradient.
+
+        A sum drops what is not finite, so it cannot show that the machine computes nothing else.
+        """
+        with (
+            replace_forward(self._layers),
+            self._memory_fit.split_batches([batch], self.max_token_count) as micro_batches,
+        ):
+            self._load_factors(torch.full_like(self._model.flat_weights, _PROBE_WEIGHT))
+            gradients = self._create_row_gradients(1, [True] * len(self._sizes))
+            for micro_batch in micro_batches:
+                with select_attention(micro_batch.input_ids, self._dtype):
+                    self.backpropagator.backpropagate_loss(micro_batch)
+        if not 0 < (magnitude := gradients.abs_().max().item()) < math.inf:
+            raise MachineFaultError(
+                f"the gradient of a public text has a magnitude of {magnitude}, so a private step "
+                "would be only noise"
+            )
 
     def precondition_step(self, step: torch.Tensor, block_indices: BlockIndices = None) -> None:
         """Apply the last sum's preconditioner in place to a vector on the selected blocks."""

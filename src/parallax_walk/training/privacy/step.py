@@ -69,6 +69,12 @@ class PrivateSteps:
         margin = _ROUTED_TIME_MARGIN if self._clipper.is_routed else 1
         return margin * (time.monotonic() - start) / batch.labels.numel()
 
+    def check_gradient(self, sequence_length: int) -> None:
+        """Raise MachineFaultError unless a row of padding has a gradient. It reads no note."""
+        self._set_sequence_length(sequence_length)
+        tokens = self._sampler.create_padded_batch([], Shape(1, self._sequence_length)).input_ids
+        self._clipper.check_gradient(Batch(tokens, tokens.roll(-1), 0).move_to(self._model.device))
+
     def count_tokens(self, plan: StepPlan) -> float:
         """Return the tokens that a step computes, padding included. This may charge a survey."""
         layout = self.plan_layout(plan)
@@ -111,8 +117,12 @@ class PrivateSteps:
         block_indices: BlockIndices = None,
         timer: PassTimer | None = None,
         damping_threshold: float = MIN_DAMPING_THRESHOLD,
+        is_charged: bool = True,
     ) -> torch.Tensor:
-        """Return the float32 sum on the selected blocks, at the model's current weights."""
+        """Return the float32 sum on the selected blocks, at the model's current weights.
+
+        Only a step that `is_charged` counts towards the next survey.
+        """
         timer = timer or PassTimer()
         self.prepare_step(plan, block_indices)
         batches, noise = self._batches, self._noise
@@ -120,7 +130,8 @@ class PrivateSteps:
         # Neither a sample nor its noise is used twice, even after a failure.
         self._sample_key, self._batches, self._noise = None, [], None
         min_duration_s = 0.0
-        self._surveys.record_step()
+        if is_charged:
+            self._surveys.record_step()
         if self._hides_timing and self._clipper.is_routed:
             token_count = sum(batch.labels.numel() for batch in batches)
             min_duration_s = token_count * self.measure_token_s(plan.sequence_length)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from parallax_walk.adapter.update import BLOCKS_PER_PAGE, count_blocks
+from parallax_walk.adapter.update import BLOCK_LENGTH, BLOCKS_PER_PAGE, count_blocks
 from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.config.model import TrainingSettings
 
@@ -101,12 +101,21 @@ def get_grid_step(settings: TrainingSettings, parameter_count: int, step: int) -
     return settings.peak_grid_step * max_scale * sparsity**0.5 * level
 
 
+def _get_run_length(block_count: int) -> int:
+    return min(BLOCKS_PER_PAGE, 1 << max(0, (block_count // _MIN_RUN_COUNT).bit_length() - 1))
+
+
+def count_max_weights(parameter_count: int, block_count: int) -> int:
+    """Return the most weights in a draw of up to `block_count` blocks, which is rounded to runs."""
+    return min(parameter_count, (block_count + _get_run_length(block_count) // 2) * BLOCK_LENGTH)
+
+
 def draw_block_indices(parameter_count: int, block_count: int) -> IntegerArray | None:
     """Return a uniform sample of blocks, or None for all. No note affects it."""
     total_count = count_blocks(parameter_count)
     if block_count >= total_count:
         return None
-    run_length = min(BLOCKS_PER_PAGE, 1 << max(0, (block_count // _MIN_RUN_COUNT).bit_length() - 1))
+    run_length = _get_run_length(block_count)
     run_count = -(-total_count // run_length)
     runs = np.random.default_rng().choice(run_count, round(block_count / run_length), replace=False)
     indices = (np.sort(runs)[:, None] * run_length + np.arange(run_length)).reshape(-1)

@@ -27,6 +27,7 @@ from parallax_walk.training.privacy.step import PrivateSteps
 from parallax_walk.training.privacy.survey import SURVEY_SUFFIX, LengthSurveys
 from parallax_walk.training.rounding import round_change
 from parallax_walk.training.trainer import VisitRequest, VisitResult, count_planned_steps
+from parallax_walk.training.update_limit import check_update, compute_norm_limit
 
 # A step is planned to fill at most this share of the time to the deadline.
 _DEADLINE_UTILIZATION = 0.6
@@ -90,6 +91,7 @@ class PrivateTrainer:
     def prepare_visit(self, settings: TrainingSettings, data_position: int, limit_s: float) -> None:
         """Raise PrivacyBudgetError if the budget is spent, or its spending is unknown."""
         self._plan = None
+        self._steps.check_gradient(settings.sequence_length)
         unit_count, parameter_count = self._notes.training_unit_count, self._count_parameters()
         spent = self._update_survey(settings, data_position, limit_s)
         site, is_slow, step_s = self._fit_to_machine(settings, spent, limit_s)
@@ -136,7 +138,10 @@ class PrivateTrainer:
             if changes:
                 self._add_to_weights(changes[-1], plan.block_indices)
             try:
-                direction, spent = self.compute_direction(plan, len(changes), timer, threshold)
+                if request.defers_charge:
+                    direction = self._run_step(plan, timer, threshold, is_charged=False)
+                else:
+                    direction, spent = self.compute_direction(plan, len(changes), timer, threshold)
             except PrivacyBudgetError:
                 if not changes:
                     raise
@@ -145,9 +150,18 @@ class PrivateTrainer:
             if not request.has_time_for_step(start):
                 break
         change = sum(changes[1:], changes[0])
+        report_deltas = None if request.defers_charge else request.report_deltas
         update = round_change(
-            change, grid.grid_step, plan.block_indices, request.report_deltas, grid.delta_scale
+            change, grid.grid_step, plan.block_indices, report_deltas, grid.delta_scale
         )
+        limit = compute_norm_limit(
+            settings, self._count_parameters(), request.step, len(changes), request.age
+        )
+        check_update(update, limit)
+        if request.defers_charge:
+            for step_index in range(len(changes)):
+                spent = self._charge_step(plan, step_index)
+                self._surveys.record_step()
         visit = Visit(request.data_position, len(changes), planned_count, timer.train_s, None, None)
         contribution = replace(
             describe_plan(settings, plan.site, plan.size.scale, spent),
@@ -164,28 +178,37 @@ class PrivateTrainer:
 
         The step is charged durably, during the passes, before this returns.
         """
-        mechanism = Mechanism("training", plan.site.noise_multiplier, plan.site.sample_rate)
-        end_position = plan.data_position + step_index + 1
         self._steps.prepare_step(plan.step, plan.block_indices)
 
         def charge_step() -> float:
             time.sleep(_CHARGE_DELAY_S)
-            return self._budget.charge_release(mechanism, plan.settings.privacy, end_position)
+            return self._charge_step(plan, step_index)
 
         charge = self._executor.submit(charge_step)
         try:
-            noisy_sum = self._steps.compute_noisy_sum(
-                plan.step, plan.block_indices, timer, damping_threshold
-            )
-            with timer.measure_pass():
-                limit = _MAX_ENTRY_DEVIATIONS * plan.site.noise_multiplier * CLIPPING_NORM
-                self._steps.precondition_step(noisy_sum.clamp_(-limit, limit), plan.block_indices)
-                norm = noisy_sum.norm().item()
-                direction = noisy_sum.mul_(-math.sqrt(len(noisy_sum)) / norm)
-            timer.finish_step()
+            direction = self._run_step(plan, timer, damping_threshold, is_charged=True)
         finally:
             wait([charge])
         return direction, charge.result()
+
+    def _run_step(
+        self, plan: VisitPlan, timer: PassTimer, damping_threshold: float, is_charged: bool
+    ) -> torch.Tensor:
+        noisy_sum = self._steps.compute_noisy_sum(
+            plan.step, plan.block_indices, timer, damping_threshold, is_charged
+        )
+        with timer.measure_pass():
+            limit = _MAX_ENTRY_DEVIATIONS * plan.site.noise_multiplier * CLIPPING_NORM
+            self._steps.precondition_step(noisy_sum.clamp_(-limit, limit), plan.block_indices)
+            norm = noisy_sum.norm().item()
+            direction = noisy_sum.mul_(-math.sqrt(len(noisy_sum)) / norm)
+        timer.finish_step()
+        return direction
+
+    def _charge_step(self, plan: VisitPlan, step_index: int) -> float:
+        mechanism = Mechanism("training", plan.site.noise_multiplier, plan.site.sample_rate)
+        end_position = plan.data_position + step_index + 1
+        return self._budget.charge_release(mechanism, plan.settings.privacy, end_position)
 
     def _update_survey(
         self, settings: TrainingSettings, data_position: int, limit_s: float
@@ -193,7 +216,10 @@ class PrivateTrainer:
         """Run a length survey if one is due, and return the cost of training before it."""
         self._settings = settings
         self._surveys.max_duration_s = limit_s * _SURVEY_DEADLINE_UTILIZATION
-        self._committed_visit_count = self._budget.verify_history(data_position)
+        self._budget.verify_history(data_position)
+        with self._budget.files.edit_history() as history:
+            visit_count = self._budget.shared.count_visits(history, settings.privacy)
+        self._committed_visit_count = visit_count
         spent = self._budget.get_spent_cost("training", settings.privacy)
         site = self._plan_step(settings, spent)
         self._steps.plan_layout(_create_step_plan(settings, site))

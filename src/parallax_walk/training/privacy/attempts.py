@@ -1,0 +1,68 @@
+"""Limits what a failure that repeats can cost. See journal/repeated-failures.md."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from parallax_walk.errors import WorkerError
+
+ATTEMPTS_SUFFIX = ".attempts.json"
+# After this many charged visits without a commit, the next one waits for the first delay. Each
+# further one multiplies the delay by the factor.
+MAX_IMMEDIATE_COUNT, FIRST_DELAY_S, DELAY_FACTOR = 3, 10.0, 6
+
+
+class UncommittedVisitsError(WorkerError):
+    """The site starts no private visit for `remaining_s`."""
+
+    def __init__(self, message: str, remaining_s: float) -> None:
+        super().__init__(message)
+        self.remaining_s = remaining_s
+
+
+class _Attempts(msgspec.Struct):
+    """The private visits at one data position, which only a commit advances."""
+
+    data_position: int = 0
+    charged_count: int = 0
+    charged_at: float = 0.0
+    is_unfinished: bool = False
+
+
+@contextlib.contextmanager
+def record_attempt(budget_path: Path, data_position: int) -> Iterator[bool]:
+    """Run a private visit in the block, or raise UncommittedVisitsError.
+
+    Yields True if the previous visit gave no update, in this process or an earlier one. The block
+    must then charge only once it has its update.
+    """
+    path, attempts = budget_path.with_suffix(ATTEMPTS_SUFFIX), _Attempts()
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        attempts = msgspec.json.decode(path.read_bytes(), type=_Attempts)
+    if attempts.data_position != data_position:
+        attempts.data_position, attempts.charged_count = data_position, 0
+    if (excess_count := attempts.charged_count - MAX_IMMEDIATE_COUNT) >= 0:
+        delay_s = FIRST_DELAY_S * DELAY_FACTOR**excess_count
+        if 0 < (remaining_s := attempts.charged_at + delay_s - time.time()) <= delay_s:
+            raise UncommittedVisitsError(
+                f"the last {attempts.charged_count} visits were charged to the privacy budget and "
+                f"never committed, so the site waits {delay_s:.0f} s after the last one; find the "
+                f"cause in the log, and delete {path} to train sooner",
+                remaining_s,
+            )
+    defers_charge, attempts.is_unfinished = attempts.is_unfinished, True
+    _store_attempts(path, attempts, is_charged=not defers_charge)
+    yield defers_charge
+    attempts.is_unfinished = False
+    _store_attempts(path, attempts, is_charged=defers_charge)
+
+
+def _store_attempts(path: Path, attempts: _Attempts, is_charged: bool) -> None:
+    if is_charged:
+        attempts.charged_count, attempts.charged_at = attempts.charged_count + 1, time.time()
+    # The charge reports an unwritable directory.
+    with contextlib.suppress(OSError):
+        path.write_bytes(msgspec.json.encode(attempts))
