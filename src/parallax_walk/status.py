@@ -135,6 +135,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     # The id under which committees name this site. A reboot or a restore changes it.
     voter_id: int = 0
     pause_cause: PauseCause | None = None
+    # The members whose last visit gave a result that no healthy machine can give.
+    faulty_sites: list[str] = []
     required_site_count: int = 0
     # Whether fewer sites, or others than `required_sites`, may end the pause too.
     has_alternative_sites: bool = False

@@ -69,6 +69,7 @@ class FuzzedNetwork:
         simulation.send_read(0, None)
         simulation.hosts[0].engine.recovery_planner.plan_recovery(lambda result: None)
         engine = simulation.hosts[0].engine
+        engine.context.network.send(1, messages.UpdateRefusal(engine.replica.anchor.hash, 2.0))
         engine.context.network.send(1, messages.VisitReady(1))
         engine.notices.announce(PauseCause.NO_EVIDENCE, [1], [2])
         row = LedgerRow(engine.replica.anchor, engine.replica.committed.certificate)

@@ -489,7 +489,8 @@ def sample_lengths_during_stall(tmp_path, monkeypatch, note_count):
 
 @pytest.mark.parametrize("note_count", [1, 2, 20])
 def test_sample_is_complete_after_a_stall_of_all_reads(tmp_path, monkeypatch, note_count):
-    sizes, _, thread_count = sample_lengths_during_stall(tmp_path, monkeypatch, note_count)
+    sizes, draw_count, thread_count = sample_lengths_during_stall(tmp_path, monkeypatch, note_count)
+    assert draw_count >= 2
     assert len(sizes) == note_count and UnitSize(0, 0) not in sizes
     assert thread_count == min(note_count, 2)
 
@@ -524,10 +525,22 @@ def test_disk_that_stalls_on_a_few_notes_of_a_large_sample_does_not_overrun(
     assert omitted_counts == [len(stalled_indices)] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="a sample omits at most three stalled units")
-def test_disk_that_stalls_on_many_notes_of_a_sample_does_not_overrun(tmp_path, monkeypatch):
-    _, draw_count, _ = sample_lengths_during_stall(tmp_path, monkeypatch, 20)
-    assert draw_count == 1
+def test_overrun_reveals_only_a_power_of_two_and_nothing_about_the_used_sample(clock):
+    def read_after_stall(reserve_multiple, next_read_s):
+        notes = NoteDataset(ListCorpus(["cough"], clock))
+        sampler = sampling.UnitSampler(ByteTokenizer(), notes, 32, clock.wait_until)
+        reserve_s, start = sampler.compute_read_s(1.0), clock.time
+        durations = iter([reserve_multiple * reserve_s, next_read_s])
+
+        def draw_sample():
+            clock.time += (duration_s := next(durations))
+            return duration_s
+
+        assert sampler.read_sample(draw_sample, 1) == next_read_s
+        return (clock.time - start) / reserve_s
+
+    multiples = [read_after_stall(*case) for case in itertools.product((4.1, 7.9), (0.0, 0.01))]
+    assert multiples == pytest.approx([8 + 2] * 4)
 
 
 def test_sample_is_read_from_the_held_snapshot_during_an_import(clock, tmp_path):

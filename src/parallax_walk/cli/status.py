@@ -61,6 +61,7 @@ def format_status(status: NodeStatus) -> str:
         "reachable": f"{status.reachable_count} of {status.member_count} sites",
         "neighbors": f"{len(status.live_neighbors)} of {neighbor_count} connected",
         "neighbors down": format_sites(status.down_neighbors),
+        "faulty sites": format_sites(status.faulty_sites),
         "hint": "" if status.live_neighbors else ISOLATION_HINT,
         "trainer": status.trainer_error or status.training_idle_reason or trainer_state,
         "inference": status.inference_error,

@@ -64,6 +64,13 @@ class Resign(Message, frozen=True, tag=8):
     record_hashes: list[bytes]
 
 
+class UpdateRefusal(Message, frozen=True, tag=35):
+    """The receiver's update has `norm_ratio` times the largest norm that a visit can have."""
+
+    record_hash: bytes
+    norm_ratio: float
+
+
 class PreVoteRequest(Message, frozen=True, tag=9):
     attempt_id: int
     committed: Chain
@@ -198,6 +205,7 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | Propose
     | VisitReady
     | Resign
+    | UpdateRefusal
     | PreVoteRequest
     | PreVoteGrant
     | WeightsRequest

@@ -24,6 +24,7 @@ def get_node_status(
         exclusion = CONGESTED_MESSAGE
     if context.suspensions.is_excluded:
         exclusion = UNSTABLE_MESSAGE
+    faulty_sites = {key for key, item in context.topology.advertisements.items() if item.is_faulty}
     return NodeStatus(
         site_id=context.get_site_id(context.site),
         store_id=context.host.disk.store.store_id,
@@ -61,6 +62,7 @@ def get_node_status(
         committed_manifest_serial=anchor.manifest_serial,
         walk_time_ms=anchor.walk_time_ms,
         has_fork=replica.state.fork is not None,
+        faulty_sites=_get_site_ids(context, sorted(faulty_sites & view.members)),
         pause_cause=pause.cause if pause else None,
         required_site_count=pause.site_count if pause else 0,
         has_alternative_sites=pause is not None and pause.has_alternatives,

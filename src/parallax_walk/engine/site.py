@@ -181,6 +181,7 @@ class SiteEngine:
         self._prioritize_vote()
         self._lookahead.poll()
         self._receiver.poll()
+        self.weights.update_check.check_proposal(self.replica.latest)
         if self.replica.latest.chain.uncommitted_count:
             self.replica.apply_input(AcceptLatest())
         self._regenerator.poll()
@@ -268,6 +269,7 @@ class SiteEngine:
         self._link_state.advertise(
             is_trainable=is_ready and not is_saving,
             is_saving=is_saving,
+            is_faulty=self.context.visit_backoff.fault is not None,
             is_stale=state.is_stale,
             is_catching_up=can_write and not (state.is_caught_up or state.is_stale),
             is_unstable=self.context.suspensions.is_unstable,

@@ -64,11 +64,12 @@ class EnrolmentBackup:
         """Return whether the site may have run under a stricter manifest without a record."""
         context = self._site.context
         site, anchor = context.manifest.sites[context.site], self._site.replica.anchor
+        # The restore before such a recovery may also have erased manifests at the authority.
+        if anchor.lossy_generation > site.joined_generation:
+            return True
         if context.manifest.is_privacy_unweakened(site.site_id):
             return False
-        if not self._consent.enrolment.precedes_weakening:
-            return True
-        return site.move_count > 0 or anchor.lossy_generation > site.joined_generation
+        return site.move_count > 0 or not self._consent.enrolment.precedes_weakening
 
     def _has_trained(self) -> bool:
         walk = decode_walk_state(self._site.replica.committed.entries[0].walk_state)

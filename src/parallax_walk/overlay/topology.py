@@ -34,6 +34,8 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_catching_up: bool = False
     # The neighbors whose control messages have waited for seconds on their links to this site.
     congested_neighbors: tuple[int, ...] = ()
+    # The site's last visit gave a result that no healthy machine can give.
+    is_faulty: bool = False
 
 
 def _hash_advertisement(advertisement: Advertisement) -> int:

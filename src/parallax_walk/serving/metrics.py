@@ -91,6 +91,7 @@ class NodeCollector(Collector):
             "reachable_sites": (status.reachable_count, "Members reachable from this site."),
             "live_neighbors": (len(status.live_neighbors), "Neighbors with a live link."),
             "down_neighbors": (len(status.down_neighbors), "Neighbors without a live link."),
+            "faulty_sites": (len(status.faulty_sites), "Members whose machine computes wrongly."),
         }
         if version := self._backend.get_version():
             gauges["served_step"] = (version.step, "Step of the newest version on this site.")

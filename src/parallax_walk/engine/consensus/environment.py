@@ -77,7 +77,8 @@ class SiteEnvironment:
         return self._context.host.signer.verify_signature(public_key, signature, data)
 
     def has_stored_weights(self, weights_hash: bytes) -> bool:
-        return self._weights.is_stored(weights_hash)
+        is_blocked = weights_hash in self._weights.update_check.blocked_hashes
+        return self._weights.is_stored(weights_hash) and not is_blocked
 
     def list_available_weights(self, recent_hashes: Iterable[bytes]) -> list[bytes]:
         return [*self._weights.list_file_hashes(), *filter(self._weights.get, recent_hashes)]

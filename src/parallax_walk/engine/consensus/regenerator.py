@@ -216,7 +216,14 @@ class Regenerator:
         self._unobtainable_hashes.update(
             tail.hash for tail in tails if self._search.is_missing(tail.weights_hash)
         )
+        is_refused = self._weights.update_check.has_refused_update
+        self._unobtainable_hashes.update(
+            item.chain.tail.hash for item in candidacy.promises.values() if is_refused(item.chain)
+        )
         chain = select_elected_chain(state, replica.environment, self._unobtainable_hashes)
+        if chain and is_refused(chain) and now - attempt.progress_at < self._get_timeout_s() / 2:
+            # Further promises may give a quorum that has not accepted the update.
+            chain = None
         if chain is not None and self._require_weights(candidacy, chain):
             self._end_attempt()
             self._propose_chain(candidacy, chain)

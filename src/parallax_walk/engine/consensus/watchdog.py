@@ -76,7 +76,8 @@ class Watchdog:
             self._watched_state = state
             self._silence_timeouts.decay_timeouts()
             self.restart_timeout()
-        if watched is None:
+        is_refused = self._weights.update_check.blocked_hashes and not self.get_candidate_ballot()
+        if watched is None or is_refused:
             return True
         now = self._context.get_time()
         # Arriving weights do not count here. Otherwise a pre-vote would need a moment at which a

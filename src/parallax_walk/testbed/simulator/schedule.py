@@ -139,7 +139,10 @@ class Schedule(msgspec.Struct, frozen=True):
     @property
     def training(self) -> TrainingSettings:
         return TrainingSettings(
-            lookahead_depth=self.lookahead_depth, delay_tolerance=self.delay_tolerance
+            # The stand-in's changes of up to 1 per weight are then within an update's limit.
+            grid_ratio=2.0**17,
+            lookahead_depth=self.lookahead_depth,
+            delay_tolerance=self.delay_tolerance,
         )
 
     @property
