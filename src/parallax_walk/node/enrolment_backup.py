@@ -67,11 +67,13 @@ class EnrolmentBackup:
         """Return whether the site may have run under a stricter manifest without a record."""
         context = self._site.context
         site, anchor = context.manifest.sites[context.site], self._site.replica.anchor
+        # The restore before such a recovery may also have erased manifests at the authority.
+        if anchor.lossy_generation > site.joined_generation:
+            return True
         if context.manifest.is_privacy_unweakened(site.site_id):
             return False
-        if not (self._consent.enrolment.precedes_weakening and reading.has_earlier_entries):
-            return True
-        return site.move_count > 0 or anchor.lossy_generation > site.joined_generation
+        precedes_weakening = self._consent.enrolment.precedes_weakening
+        return site.move_count > 0 or not (precedes_weakening and reading.has_earlier_entries)
 
     def _has_released(self, reading: Reading) -> bool:
         if reading.reservation is not None and reading.reservation.is_lower_bound:

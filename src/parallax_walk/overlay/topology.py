@@ -36,6 +36,8 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     congested_neighbors: tuple[int, ...] = ()
     # The site can write and has not lost its state, so it counts in quorums of members.
     is_witness: bool = False
+    # The site's last visit gave a result that no healthy machine can give.
+    is_faulty: bool = False
 
 
 def _hash_advertisement(advertisement: Advertisement) -> int:
