@@ -2,7 +2,7 @@
 
 import asyncio
 
-from parallax_walk.testbed.cluster import LocalCluster
+from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import create_scenario
 from tests.admin.test_live_operations import OperatedCluster
 
@@ -12,7 +12,8 @@ class RebootedCluster(OperatedCluster):
 
     def __init__(self, directory):
         super().__init__(directory)
-        LocalCluster.__init__(self, create_scenario(5, adapter_mb=0.05, private=True), directory)
+        scenario = create_scenario(5, adapter_mb=0.05, private=True)
+        LocalCluster.__init__(self, scenario, directory, ClusterOptions({"start_site_count": 4}))
 
     async def start_node(self, site_id):
         for counter in (self.directory.parent / "enrolment").glob("*"):

@@ -176,6 +176,7 @@ def create_first_start_entry(entry: Entry, genesis: Record) -> Entry:
         staged=genesis.staged,
         published=genesis.published,
         lossy_generation=0,
+        reservation_batch_id=genesis.reservation_batch_id,
         rollback_serial=genesis.rollback_serial,
         recovery=RecoveryDetails(genesis.step, (genesis.published,), None),
     )
