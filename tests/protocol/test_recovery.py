@@ -174,14 +174,14 @@ def test_abandoned_versions_return_only_with_abandoned_weights():
 @pytest.mark.parametrize(
     ("reports", "expected"),
     [
-        (create_reports(continuous=range(4), absent=range(11, 16)), None),
-        (create_reports(continuous=range(4), restored=range(10, 16)), "Too few members"),
+        (create_reports(continuous=range(4), absent=range(10, 16)), None),
+        (create_reports(continuous=range(4), restored=range(8, 16)), "Too few members"),
         (
-            create_reports(continuous=range(3), absent=[4, 5, 6, 15]),
+            create_reports(continuous=range(3), absent=[4, 5, 6, 13, 14, 15]),
             "1 of 7 acceptors have rebooted",
         ),
         (
-            create_reports(continuous=[0], absent=[3], restored=[4, 5, 6]),
+            create_reports(continuous=[0], absent=[3, 14, 15], restored=[4, 5, 6]),
             "4 of 7 acceptors are gone",
         ),
     ],

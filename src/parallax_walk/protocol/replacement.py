@@ -9,7 +9,7 @@ phase.
 from msgspec.structs import replace
 
 from parallax_walk.errors import InvalidMessageError
-from parallax_walk.protocol.candidate import get_blocking_count
+from parallax_walk.protocol.candidate import get_blocking_count, select_chain
 from parallax_walk.protocol.chain import Chain, Proposal, select_newest
 from parallax_walk.protocol.committees import is_committee_too_small
 from parallax_walk.protocol.election import create_ballot
@@ -211,33 +211,24 @@ def _may_extend(state: ReplicaState, environment: Environment, parent: Record) -
 def list_parents(state: ReplicaState, environment: Environment) -> list[Chain]:
     """Return the chains whose tail the replacement may extend, best first.
 
-    The last is the newest that may be witnessed. Those before it lose less work, and may be passed
-    over if no site has their weights.
+    The last is the newest that may be saved. One before it loses less work, and may be passed over
+    if no site has its weights.
     """
     if state.replacement is None or not has_enough_answers(state, environment):
         return []
     reply, committed = state.replacement.reply, state.committed
-    rebased = filter(None, (item.rebase(committed) for item in reply.accepted))
-    accepted = [
-        item.chain
-        for item in sorted(rebased, key=lambda item: item.rank, reverse=True)
-        if item.chain.anchor == state.anchor and item.chain.uncommitted_count
-    ]
     memberships = list_memberships(state.anchor, environment.member_list)
     if state.anchor.precedes_witnessing or not has_replacement_quorum(memberships, reply.sites):
         # Only the votes of the intact acceptors show what may be saved.
-        best = accepted[0] if accepted else committed
+        best = select_chain(committed, reply.accepted)
         # If it closes the term, the next acceptors may have saved more.
         successors = best.tail.child_acceptors
         answer_count = sum(voter.site in reply.sites for voter in successors)
         is_unheard = best.closes_term and answer_count < get_blocking_count(successors)
         return [] if is_unheard and state.anchor.precedes_witnessing else [best]
-    if _may_have_unfenced_quorum(state, environment):
-        # The absent acceptors could confirm the step before a publication that they never accepted.
-        accepted = [item for item in accepted if item.tail.published == state.anchor.published]
     acknowledged = select_newest(filter(None, [state.witness.acknowledged, reply.acknowledged]))
-    chains = {chain.tail.hash: chain for chain in (*accepted, committed, acknowledged)}
-    return [chain for chain in chains.values() if _may_extend(state, environment, chain.tail)]
+    chains = {chain.anchor.hash: chain for chain in (committed, acknowledged)}
+    return [chain for chain in chains.values() if _may_extend(state, environment, chain.anchor)]
 
 
 def _may_have_unfenced_quorum(state: ReplicaState, environment: Environment) -> bool:
