@@ -14,9 +14,9 @@ from tests.simulator.scripted import ScriptedSimulation
 OBSERVATION_S = 45
 
 
-def create_simulation():
+def create_simulation(seed=0):
     """Return the simulation, an acceptor, and the directions in which that site sends."""
-    simulation = ScriptedSimulation(8, parameter_count=60_000, walk=WalkSettings())
+    simulation = ScriptedSimulation(8, seed, parameter_count=60_000, walk=WalkSettings())
     site = simulation.list_acceptors()[0]
     return simulation, site, list(simulation.links.endpoints[site].values())
 
@@ -55,13 +55,15 @@ def wait_for_update(simulation, site, timeout_s):
 
 @pytest.mark.xfail(strict=True, reason="turns count only after a late round trip on every link")
 def test_site_whose_turns_are_regenerated_leaves_the_route():
-    simulation, site, uploads = create_simulation()
-    throttle_endpoints(simulation, uploads)
-    simulation.loop.run_for(OBSERVATION_S)
-    assert simulation.hosts[site].engine.context.event_counts["visit_failed"] >= 2
-    simulation.wait_for_saves(70, OBSERVATION_S)
-    for other in simulation.list_others([site]):
-        assert simulation.hosts[other].engine.context.event_counts["visit_failed"] == 0
+    """It does so in time in about half of all runs."""
+    for seed in range(4):
+        simulation, site, uploads = create_simulation(seed)
+        throttle_endpoints(simulation, uploads)
+        simulation.loop.run_for(OBSERVATION_S)
+        assert simulation.hosts[site].engine.context.event_counts["visit_failed"] >= 2
+        simulation.wait_for_saves(70, OBSERVATION_S)
+        for other in simulation.list_others([site]):
+            assert simulation.hosts[other].engine.context.event_counts["visit_failed"] == 0
 
 
 def test_regenerated_turns_count_once_all_links_are_congested():

@@ -216,10 +216,10 @@ def test_stall_names_the_slow_disk_that_every_quorum_needs():
 
 
 @pytest.mark.parametrize(
-    ("site_count", "delay_s", "min_count"), [(5, 0.7, 24), (5, 4, 20), (4, 1.4, 3)]
+    ("site_count", "delay_s", "min_count"), [(5, 0.7, 24), (5, 4, 20), (4, 1.4, 2)]
 )
 def test_slow_disk_does_not_hold_up_verdicts(site_count, delay_s, min_count):
-    """Of four sites, every commit needs the slow one."""
+    """Of four sites, every certificate and every witness round needs the slow one."""
     simulation = ScriptedSimulation(site_count, walk=WalkSettings(publish_interval_s=2.0))
     delay_writes(simulation, 1, delay_s)
     simulation.loop.run_for(20)

@@ -105,10 +105,12 @@ def test_ledger_replies_do_not_pile_up_on_a_slow_link():
 
 @pytest.mark.xfail(strict=True, reason="a site whose slow turns succeed has one in every round")
 def test_site_with_undeclared_slow_links_leaves_half_of_the_updates():
-    simulation = ScriptedSimulation(8, parameter_count=60_000, walk=WalkSettings())
-    site = simulation.list_others(simulation.list_acceptors())[0]
-    for endpoint in simulation.links.endpoints[site].values():
-        endpoint.bytes_per_s = endpoint.peer.bytes_per_s = 3000
-    simulation.loop.run_for(135)
-    # 45 s hold 112 visits.
-    simulation.wait_for_saves(56, timeout_s=45)
+    """Whether the site is off the route in the measured interval differs between runs."""
+    for seed in range(6):
+        simulation = ScriptedSimulation(8, seed, parameter_count=60_000, walk=WalkSettings())
+        site = simulation.list_others(simulation.list_acceptors())[0]
+        for endpoint in simulation.links.endpoints[site].values():
+            endpoint.bytes_per_s = endpoint.peer.bytes_per_s = 3000
+        simulation.loop.run_for(135)
+        # 45 s hold 112 visits.
+        simulation.wait_for_saves(56, timeout_s=45)

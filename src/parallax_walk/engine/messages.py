@@ -159,13 +159,14 @@ class TreeReply(Message, frozen=True, tag=43):
 
 
 class KeepWeights(Message, frozen=True, tag=46):
-    """Asks a site to hold the weights of `record` on disk until a later one is witnessed."""
+    """Asks a site to hold a record's weights on disk until one of at least `rank` is witnessed."""
 
-    record: Record
+    weights_hash: bytes
+    rank: Rank
 
 
 class WeightsKept(Message, frozen=True, tag=47):
-    record_hash: bytes
+    weights_hash: bytes
 
 
 class VersionList(Message, frozen=True, tag=50):

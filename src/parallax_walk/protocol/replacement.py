@@ -285,6 +285,7 @@ def propose_replacement(
         or (request.phase, request.ballot) != (ReplacementPhase.CONFIRM, record.configuration)
         or record.parent_hash not in chains
         or is_committee_too_small(record, environment)
+        or state.promised_configuration > request.ballot
         or state.is_fenced
     ):
         raise ValueError(f"this process may not replace the committee in slot {record.slot}")

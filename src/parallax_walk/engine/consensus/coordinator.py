@@ -108,7 +108,7 @@ class Coordinator:
         if record.weights_hash != self._round_weights_hash and record != context.witnessed:
             sites.update(site for site, _ in (*record.acceptors, *record.child_acceptors))
             sites.update(record.next_holder[:1] if record.next_holder else ())
-            context.network.multicast(sites, KeepWeights(record))
+            context.network.multicast(sites, KeepWeights(record.weights_hash, record.rank))
         deadline = context.get_time() + get_round_interval_s(context)
         self._preparation = _Preparation(committed, deadline, frozenset(sites))
 
@@ -122,7 +122,7 @@ class Coordinator:
 
     def _receive_keeper(self, origin: int, message: WeightsKept) -> None:
         preparation = self._preparation
-        if preparation is not None and preparation.committed.anchor.hash == message.record_hash:
+        if preparation and preparation.committed.anchor.weights_hash == message.weights_hash:
             preparation.keepers.add(origin)
             self._start_round(preparation)
 

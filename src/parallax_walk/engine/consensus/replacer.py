@@ -16,7 +16,7 @@ from parallax_walk.protocol.committees import get_committee_size
 from parallax_walk.protocol.inputs import ProposeReplacement, RequestReplacement
 from parallax_walk.protocol.messages import MemberRequest, ReplacementPhase, ReplacementRequest
 from parallax_walk.protocol.quorums import has_replacement_quorum, list_memberships
-from parallax_walk.protocol.records import Record, encode_vote, get_quorum_size
+from parallax_walk.protocol.records import Committee, Record, encode_vote, get_quorum_size
 from parallax_walk.protocol.state import Replacement
 from parallax_walk.protocol.witnessing import can_answer_call
 from parallax_walk.status import PauseCause
@@ -49,6 +49,9 @@ class Replacer:
         # The chain that the candidate would extend, and the sites that have its weights.
         self._parent: Chain | None = None
         self._sources: list[int] = []
+        # The next acceptors, and the manifest under which they were chosen.
+        self._committee: Committee = ()
+        self._manifest_serial = 0
         self._unobtainable_hashes: set[bytes] = set()
         replica.add_commit_listener(self._reset_backoff)
         calls.add_request_listener(self._observe_request)
@@ -111,6 +114,10 @@ class Replacer:
     def _call_members(self, phase: ReplacementPhase) -> None:
         context, replica = self._context, self._replica
         self._called_at = context.get_time()
+        if phase is ReplacementPhase.CONFIRM:
+            # A voter id from after this call may belong to a disk that lost a higher promise.
+            self._committee = choose_replacing_committee(context, replica.anchor)
+            self._manifest_serial = context.manifest.serial
         replica.apply_input(RequestReplacement(context.create_id(), phase))
         if phase is ReplacementPhase.PROMISE:
             number = replica.state.own_ballot.number
@@ -186,7 +193,13 @@ class Replacer:
     def _propose_record(self, call: Replacement) -> None:
         context, replica, parent = self._context, self._replica, self._parent
         assert parent is not None
-        committee = choose_replacing_committee(context, parent.tail)
+        committee, is_superseded = (
+            self._committee,
+            replica.state.promised_configuration > call.request.ballot,
+        )
+        if is_superseded or self._manifest_serial != context.manifest.serial:
+            self._withdraw(quiet_s=0)
+            return
         stall_ms = round(1000 * (context.get_time() - replica.committed_at))
         entry = replacement.create_replacement_entry(
             replica.state, replica.environment, parent, committee, stall_ms

@@ -14,26 +14,26 @@ class WeightKeeper:
     def __init__(self, context: Context, replica: Replica, weights: WeightStore) -> None:
         self._context = context
         self._weights = weights
-        # Each record with the coordinator that still awaits the reply, or else None.
-        self._requests: dict[Record, int | None] = {}
+        # Each request with the coordinator that still awaits the reply, or else None.
+        self._requests: dict[KeepWeights, int | None] = {}
         context.network.subscribe(KeepWeights, self._receive_request)
         replica.add_witness_listener(self._drop_requests)
 
     def list_pinned_hashes(self) -> list[bytes]:
-        return [record.weights_hash for record in self._requests]
+        return [request.weights_hash for request in self._requests]
 
     def poll(self) -> None:
-        for record, coordinator in self._requests.items():
+        for request, coordinator in self._requests.items():
             if coordinator is None:
                 continue
-            if self._weights.is_stored(record.weights_hash):
-                self._requests[record] = None
-                self._context.network.send(coordinator, WeightsKept(record.hash))
+            if self._weights.is_stored(request.weights_hash):
+                self._requests[request] = None
+                self._context.network.send(coordinator, WeightsKept(request.weights_hash))
             elif not self._weights.is_disk_slow:
-                self._weights.store(record.weights_hash)
+                self._weights.store(request.weights_hash)
 
     def _receive_request(self, origin: int, request: KeepWeights) -> None:
-        self._requests[request.record] = origin
+        self._requests[request] = origin
         if len(self._requests) > MAX_OPEN_ROUND_COUNT:
             del self._requests[next(iter(self._requests))]
         self.poll()
