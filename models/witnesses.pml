@@ -212,6 +212,14 @@ inline promise_ballot(s, b) {
 #define may_answer(s, b) (phase[b] == ANSWERING && promised[s] <= b && is_counted(s) && \
     (has_bit(promises[s], b) || !WIPE_COUNT))
 
+/* A process that starts after the second pass has begun may have forgotten a higher promise. */
+inline name_committee(b) {
+    for (i : 0 .. SITE_COUNT - 1) {
+        committees[i] = committees[i] | (QUORUM_SIZE > 0) << b
+    };
+    skip
+}
+
 inline answer_candidate(s, b) {
     promised[s] = b;
     promises[s] = promises[s] & ~bit(b);
@@ -233,8 +241,7 @@ inline replace_committee(b, parent) {
         append_record(b, lists[head[b]]);
         for (i : 0 .. SITE_COUNT - 1) {
             promises[i] = promises[i] & ~bit(b);
-            answers[i] = answers[i] & ~bit(b);
-            committees[i] = committees[i] | (QUORUM_SIZE > 0) << b
+            answers[i] = answers[i] & ~bit(b)
         }
     :: else
     fi;
@@ -280,7 +287,7 @@ inline run_site() {
 inline run_ballot() {
     select(number : 0 .. BALLOT_COUNT);
     if
-    :: phase[number] == PROMISING -> phase[number] = ANSWERING
+    :: d_step { phase[number] == PROMISING -> phase[number] = ANSWERING; name_committee(number) }
     :: phase[number] == ANSWERING ->
        select(parent_record : 0 .. RECORD_COUNT);
        if

@@ -8,7 +8,7 @@ ONE_BALLOT = WitnessesSize(record_count=2)
 TWO_BALLOTS = WitnessesSize(record_count=3, ballot_count=2)
 WIPE = WitnessesSize(wipe_count=1)
 ROLLBACK = WitnessesSize(5, 3, 4, record_count=2, rollback_count=1)
-SMALL = WIPE._replace(quorum_size=2)
+SMALL = WIPE._replace(record_count=2, ballot_count=2, quorum_size=2)
 # Two lists without a common member.
 CHANGE = WitnessesSize(1, 1, 1, record_count=4, ballot_count=2, change_count=1)
 
@@ -59,6 +59,10 @@ MUTANTS = {
     "rejoin_by_a_quorum_that_a_replacement_can_miss": (
         SMALL._replace(quorum_size=1),
         {"ANSWER_COUNT < QUORUM_SIZE": "ANSWER_COUNT <= QUORUM_SIZE"},
+    ),
+    "committee_named_after_the_answers": (
+        SMALL,
+        {"head[b] = parent;": "head[b] = parent; name_committee(b);"},
     ),
     "parent_older_than_an_answer": (ONE_BALLOT, {" && get_rank(parent) >= get_rank(head[b])": ""}),
     "promises_collected_in_one_pass": (WIPE, {"(has_bit(promises[s], b) || !WIPE_COUNT)": "true"}),
