@@ -1,5 +1,6 @@
 """Two histories, made with snapshots of memory or with more disk images than the limit."""
 
+from parallax_walk.testbed.simulator.budgets import SimulatedBudgets
 from parallax_walk.testbed.simulator.checker import Checker
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -58,4 +59,5 @@ def disable_checker(monkeypatch):
     """The checker follows one history for each generation."""
     for name in ("check_event", "check_vote", "check_commit", "check_witnessed", "check_read"):
         monkeypatch.setattr(Checker, name, lambda *arguments: None)
+    monkeypatch.setattr(SimulatedBudgets, "record_release", lambda *arguments: None)
     monkeypatch.setattr(Checker, "check_batch", lambda *arguments: arguments[-1])

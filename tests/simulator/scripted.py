@@ -116,7 +116,8 @@ class ScriptedSimulation(Simulation):
         is_paused = self.checker.history.witnessed.step <= step and not self.checker.is_exempt
         assert is_paused, "the walk did not pause"
         running = [site for site in self.sites if self.hosts[site].is_alive]
-        assert find_false_pause(self, set(running), running) is None
+        problem = find_false_pause(self, set(running), running)
+        assert problem is None, problem
         return self.get_pause(running[0])
 
     def get_status(self, site):

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin.changes import order_rollback
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.messages import ManifestUpdate
 from parallax_walk.engine.visits import record_builder
 from parallax_walk.protocol import voting
@@ -120,7 +121,8 @@ def test_walk_starts_without_one_of_the_first_four_sites(monkeypatch, stopped_si
 
 
 def test_site_that_is_added_during_a_visit_is_not_on_the_route_of_that_update(spare_site):
-    simulation = ScriptedSimulation(6)
+    # A private site is not ready before the other members, which lack its manifest, have answered.
+    simulation = ScriptedSimulation(6, privacy=PrivacySettings(enabled=False))
     schedule = simulation.schedule
     simulation.schedule = replace(schedule, scenario=replace(schedule.scenario, train_ms=15000.0))
     simulation.wait_for_saves(1)

@@ -1,11 +1,12 @@
 """Sites report missing weights although two resumers supersede each other's ballots."""
 
+from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.messages import Propose
 from parallax_walk.status import PauseCause
 from tests.simulator.scripted import ScriptedSimulation
 
 
-def test_superseded_resumer_reports_missing_weights():
+def test_superseded_resumer_reports_missing_weights(monkeypatch):
     simulation = ScriptedSimulation(5)
     simulation.loop.run_for(0.2)
     holder = simulation.checker.chosen[-1].next_holder.site
@@ -21,20 +22,17 @@ def test_superseded_resumer_reports_missing_weights():
         disk.delete_blobs(list(disk.blobs))
         simulation.checker.survivors.reset_site(site, disk)
     simulation.restore_sites(restored, simulation.create_backups(), "file_copy")
+    # Each then stands although the other has an open ballot.
+    monkeypatch.setattr(Watchdog, "_record_heartbeat", lambda *arguments: None)
     simulation.start_sites(simulation.sites)
-    # A second resumer stands while the first cannot write, and then the first stands again.
-    simulation.loop.run_for(5)
-    first_resumer, resumers = min(witnesses, key=simulation.list_acceptors().index), set()
-    simulation.machines[first_resumer].disk.is_full = True
-    simulation.loop.run_for(8)
-    simulation.machines[first_resumer].disk.is_full = False
+    resumers = set()
 
     def record_resumer(now, site, event, fields):
         if event == "resumption_started":
             resumers.add(site)
 
     simulation.listeners.append(record_resumer)
+    assert simulation.loop.run_until(lambda: len(resumers) == 2, 30)
     assert simulation.expect_pause(20).cause is PauseCause.NO_WEIGHTS
-    assert len(resumers) == 2
     simulation.run_recover()
     simulation.wait_for_saves(3)

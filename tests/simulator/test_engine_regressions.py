@@ -18,7 +18,9 @@ from tests.simulator.scripted import ScriptedSimulation
 
 
 def create_simulation(site_count):
-    simulation = Simulation(replace(draw_schedule(3, site_count), faults=()))
+    simulation = Simulation(
+        replace(draw_schedule(3, site_count), faults=(), container_sites=frozenset())
+    )
     simulation.start()
     return simulation
 
@@ -70,7 +72,7 @@ def test_version_that_was_staged_and_replaced_is_never_served():
 
 def test_site_behind_full_disks_gets_versions_and_the_ledger():
     simulation = create_simulation(30)
-    simulation.loop.run_for(3)
+    assert simulation.loop.run_until(lambda: len(simulation.checker.saved) >= 3, 10)
     acceptors = dict(simulation.checker.chosen[-1].child_acceptors)
     endpoints = simulation.links.endpoints
     site = min(range(30), key=lambda site: len(acceptors.keys() & {site, *endpoints[site]}))

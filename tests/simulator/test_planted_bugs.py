@@ -32,6 +32,17 @@ DIRECTED_BUGS = {
         fleet_cases.test_wiped_majority_beside_a_replaced_committee_saves_nothing,
         *FORK,
     ),
+    bugs.count_witnesses_that_lost_state: (
+        fleet_cases.test_wiped_majority_beside_a_replaced_committee_saves_nothing,
+        ViolationError,
+        "P2: .* as witnessed by|P4: the witnessed slot",
+    ),
+    bugs.let_wiped_site_vote: (
+        cases.test_wiped_acceptor_waits_for_a_term_that_names_it,
+        ViolationError,
+        "P1: .* does not name its store",
+    ),
+    bugs.skip_read_index: (read_cases.test_suspended_site_serves_no_stale_read, *STALE_READ),
     bugs.publish_without_delay: (
         fleet_cases.test_suspended_committee_confirms_no_read_after_its_successor_has_published,
         *STALE_READ,

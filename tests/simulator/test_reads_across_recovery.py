@@ -1,7 +1,5 @@
 """Acceptors that missed a recovery must not confirm the old generation's published step."""
 
-import copy
-
 import pytest
 
 from parallax_walk.testbed.simulator.event_loop import ViolationError
@@ -61,6 +59,19 @@ def test_returning_acceptors_confirm_no_read_of_the_old_generation(fault):
     assert {simulation.hosts[site].engine.replica.anchor.generation for site in island} == {1}
 
 
+def test_suspended_site_serves_no_stale_read():
+    simulation, reads = ScriptedSimulation(5), []
+    simulation.set_isolated([0], True)
+    simulation.hosts[0].backlog = []
+    simulation.wait_for_saves(10)
+    simulation.send_read(1, None, lambda: reads.append(1))
+    assert simulation.loop.run_until(lambda: reads, 5)
+    simulation.hosts[0].backlog = None
+    simulation.send_read(0, None, lambda: reads.append(0))
+    simulation.loop.run_for(2)
+    assert reads == [1]
+
+
 def test_recovery_that_hears_enough_acceptors_waits_for_no_lease():
     simulation = ScriptedSimulation(16)
     simulation.stop_sites(simulation.list_others(simulation.list_acceptors())[:5])
@@ -107,7 +118,7 @@ def test_recovery_after_a_restore_of_the_authority_and_all_manifests_repeats_no_
     disable_checker(monkeypatch)
     monkeypatch.setattr(simulation.checker, "check_recovery", lambda plan: False)
     for _ in range(2):
-        simulation.restore_sites(simulation.sites, copy.deepcopy(backups), "file_copy")
+        simulation.restore_sites(simulation.sites, backups, "file_copy")
         simulation.manifests.clear()
         for machine in simulation.machines:
             machine.signed_manifest = simulation.sign_manifest(manifest)

@@ -179,6 +179,17 @@ def test_walk_whose_newest_weights_are_gone_says_so_and_recover_admits_the_loss(
     simulation.wait_for_saves(3)
 
 
+def test_wiped_acceptor_waits_for_a_term_that_names_it():
+    simulation = ScriptedSimulation(7)
+    others = simulation.list_others(simulation.get_route()[:3])
+    simulation.stop_sites(others[:3])
+    simulation.wipe_sites(others[3:4])
+    simulation.start_site(others[3])
+    assert set(simulation.expect_pause(8).sites) == set(others[:3])
+    simulation.start_sites(others)
+    simulation.expect_resumption()
+
+
 def test_forced_recovery_of_a_healthy_walk_reports_no_loss():
     simulation = ScriptedSimulation(9)
     assert not simulation.run_recover().may_have_lost_saved_updates

@@ -102,6 +102,8 @@ class Checker:
                     self._names_before_damage.setdefault(key, set()).update(names)
         elif event == "fork_detected":
             self._check_fork(host)
+        elif event == "diff_rejected" and fields["cause"].startswith("slot"):
+            raise ViolationError(f"site {host.site} refused a valid update: {fields['cause']}")
         elif event == "message_rejected":
             raise ViolationError(f"site {host.site} rejected a peer's message: {fields['cause']}")
 

@@ -21,7 +21,8 @@ def has_quorums(simulation: Simulation, connected: Set[int], writable: Set[int])
     anchor = max((states[site].anchor for site in connected), key=lambda record: record.rank)
     committee, memberships = anchor.child_acceptors, list_memberships(anchor, simulation.manifest)
     quorum_size = get_required_vote_count(committee)
-    if 2 * len(connected | writable) <= len(list_members(simulation.manifest)):
+    members = list_members(simulation.manifest)
+    if 2 * len(connected | writable) <= len(members):
         return False
     counted = {site for site in writable if not states[site].identity.has_lost_state}
     absent_count = sum(len(item) - get_answer_count(len(item)) for item in memberships)
@@ -33,6 +34,7 @@ def has_quorums(simulation: Simulation, connected: Set[int], writable: Set[int])
             for voter in committee
         )
         can_replace = all(item <= writable for item in memberships) and (can_replace or is_intact)
+    can_replace &= has_threshold([members], writable, get_answer_count)
 
     unfenced = {site for site in writable if not states[site].awaits_replacement}
     acceptors = [voter for voter in committee if voter.site in unfenced]
