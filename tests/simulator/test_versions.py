@@ -114,7 +114,7 @@ def test_failing_evaluators_are_replaced_and_nothing_is_published_without_two(mo
     assert simulation.head.step > before.step + 10
     assert simulation.get_status(0).evaluation_error == "full"
     working_sites.add(11)
-    simulation.wait_until(lambda: simulation.hosts[0].engine.replica.anchor.review.held)
+    simulation.wait_until(lambda: simulation.hosts[0].engine.replica.witnessed.anchor.review.held)
     assert simulation.head.published == before.published
     assert "failed to evaluate" in simulation.get_status(0).publication_notice
     working_sites.add(10)

@@ -220,6 +220,7 @@ class Regenerator:
         if chain is not None and candidacy.participants:
             # All participants have promised, and another candidate may supersede this ballot
             # before its timeout.
+            self._search.start_search()
             self._record_required_weights(chain)
         timeout_s = self._get_timeout_s()
         if chain is None:
