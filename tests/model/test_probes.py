@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -71,6 +73,15 @@ def test_site_with_other_kernels_passes(tmp_path, model_type, dtype):
     verify_inference(model)
     assert torch.equal(model.flat_weights, expected)
     assert spec.probes.logprobs.tolerance < (0.1 if dtype == "float32" else 0.3)
+
+
+def test_model_whose_pad_token_cannot_be_packed_passes(model):
+    def set_pad_to_nan(_, inputs, output):
+        if (inputs[0] == 0).any() and len(inputs[0]) == 1:
+            return output.where(inputs[0][..., None] != 0, torch.nan)
+
+    model.module.get_input_embeddings().register_forward_hook(set_pad_to_nan)
+    assert verify_training(model) is None
 
 
 @pytest.mark.parametrize("verify", [verify_training, verify_inference])
@@ -186,6 +197,13 @@ def test_doctor_names_missing_probes_and_a_mismatch(spec, tmp_path, monkeypatch)
     drop_spaces(monkeypatch)
     check = check_model(spec)
     assert check.status == "failed" and "tokenizer" in check.detail and "worker.device" in check.fix
+
+
+def test_doctor_fails_for_nf4_without_bitsandbytes(spec, monkeypatch):
+    monkeypatch.setitem(sys.modules, "bitsandbytes", None)
+    manifest = SimpleNamespace(model=replace(spec, dtype="nf4"))
+    with pytest.raises(ConfigurationError, match=r"install parallax-walk\[nf4\]"):
+        doctor._check_model(NodeConfig("site", NOTES), manifest)
 
 
 def test_probes_of_a_signed_manifest_still_pass():

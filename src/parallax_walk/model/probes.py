@@ -42,7 +42,7 @@ _MESSAGES = (
     ChatMessage("assistant", "2 tablets."),
     ChatMessage("user", " And when?\n"),
 )
-_MAX_ROW_LENGTH = 64
+_MAX_ROW_LENGTH = 32
 _ADAPTER_AMPLITUDE = 0.03
 # A prime, so that the rows of a factor differ.
 _ADAPTER_PERIOD = 65521

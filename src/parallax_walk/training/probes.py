@@ -51,11 +51,15 @@ def verify_training(model: AdapterModel) -> None:
 
 
 def verify_inference(model: AdapterModel) -> None:
-    """Raise ModelMismatchError unless completions and evaluations have the pinned results."""
+    """Raise ModelMismatchError unless completions and evaluations have the pinned results.
+
+    In bfloat16, the gradient shows differences that the rounding of the logits hides.
+    """
     probes = _get_probes(model)
     verify_tokens(model, probes)
     with load_probe_adapter(model):
         verify_values(model, probes, compute_inference_logprobs(model), probes.logprobs)
+        verify_values(model, probes, _compute_step_gradient(model), probes.gradient)
 
 
 @functools.lru_cache(maxsize=1)
@@ -90,11 +94,15 @@ def compute_training_logprobs(model: AdapterModel) -> dict[str, torch.Tensor]:
 
 
 def compute_training_gradients(model: AdapterModel) -> dict[str, torch.Tensor]:
-    plain = _compute_plain_gradient(model, [_stack_rows(model, _create_rows(model))])
-    return {"the gradients of a plain step": plain} | {
+    return _compute_step_gradient(model) | {
         f"the private gradients of {name}": _compute_private_gradient(model, batch)
         for name, batch in _create_training_batches(model).items()
     }
+
+
+def _compute_step_gradient(model: AdapterModel) -> dict[str, torch.Tensor]:
+    batch = _stack_rows(model, _create_rows(model))
+    return {"the gradients of a plain step": _compute_plain_gradient(model, [batch])}
 
 
 def _get_probes(model: AdapterModel) -> ModelProbes:
@@ -139,12 +147,13 @@ def _stack_rows(model: AdapterModel, rows: list[Row]) -> Batch:
 
 def _create_training_batches(model: AdapterModel) -> dict[str, Batch]:
     rows = _create_rows(model)
-    batches = {"padded rows": _stack_rows(model, rows)}
+    # A private step pads with text. The embedding of a pad token can be 0, with a NaN gradient.
+    text, lengths = np.array(rows[-1].labels), [len(row.labels) for row in rows]
+    batches = {"padded rows": stack_rows(rows, np.resize(text, (len(rows), max(lengths))))}
     if probe_note_isolation(model):
-        width = sum(len(row.labels) for row in rows) + PACKED_PADDING_LENGTH
-        packed = pack_rows({0: rows}, np.zeros((1, width), np.int64), width)
-        batches["packed notes"] = packed.move_to(model.device)
-    return batches
+        width = sum(lengths) + PACKED_PADDING_LENGTH
+        batches["packed notes"] = pack_rows({0: rows}, np.resize(text, (1, width)), width)
+    return {name: batch.move_to(model.device) for name, batch in batches.items()}
 
 
 @torch.no_grad()

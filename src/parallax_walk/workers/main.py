@@ -58,10 +58,20 @@ def serve_connection(connection: socket.socket, preloaded: AdapterModel | None) 
 
 @functools.cache
 def verify_model(model: AdapterModel, role: Role) -> None:
-    """Raise ModelMismatchError if a probe fails. Forked workers inherit a cached success."""
+    """Raise WorkerError if a probe fails. Forked workers inherit a cached success."""
     # Only test clusters have the built-in model without probes, at sizes that would take long.
-    if model.spec.probes is not None or model.spec.tiny is None:
+    if model.spec.probes is None and model.spec.tiny is not None:
+        return
+    try:
         (verify_training if role == "trainer" else verify_inference)(model)
+    except ParallaxError:
+        raise
+    except Exception as error:
+        # No note has been read yet, so the library's message is safe to report.
+        raise WorkerError(
+            f"model {model.spec.name} fails in its probes with {type(error).__name__}: {error}; "
+            "check worker.device, and install the library releases that the other sites use"
+        ) from None
 
 
 def _get_model(hello: Hello, preloaded: AdapterModel | None) -> AdapterModel:
