@@ -25,10 +25,8 @@ $(LOWER)/installed: pyproject.toml constraints.txt
 		--editable '.[nf4]' hypothesis openai pytest pytest-timeout pytest-xdist
 	touch $@
 
-# The excluded architectures need a later transformers.
 test-lower-bounds: $(LOWER)/installed
 	$(LOWER)/bin/pytest --quiet --numprocesses auto --maxprocesses 6 \
-		-k 'not (llama4 or gemma4 or qwen3_5 or multimodal)' \
 		tests/adapter tests/cli tests/config tests/inference/test_generation.py tests/model \
 		tests/notes tests/admin/test_consortium_commands.py tests/cluster/test_private_walk.py \
 		tests/overlay/test_dialing.py tests/training/test_sensitivity.py \
