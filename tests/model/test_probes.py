@@ -28,6 +28,7 @@ from parallax_walk.training.privacy import layers
 from parallax_walk.training.probes import verify_inference, verify_training
 from parallax_walk.waiting import wait_until
 from parallax_walk.workers.inference_client import InferenceClient
+from parallax_walk.workers.main import verify_model
 from tests.admin.consortia import create_consortium
 from tests.model.checkpoints import ARCHITECTURES, save_model
 from tests.workers.worker_setup import NOTES, SETTINGS, TIMEOUT_S, start_trainer
@@ -146,6 +147,12 @@ def test_private_step_without_a_gradient_is_refused(model, monkeypatch):
     monkeypatch.setattr(layers, "add_row_products", lambda *_: None)
     with pytest.raises(ModelMismatchError, match=r"private gradients .* all zero"):
         verify_training(model)
+
+
+def test_library_error_in_a_probe_names_the_remedy(model, monkeypatch):
+    monkeypatch.setattr(layers, "add_row_products", lambda *_: [].pop())
+    with pytest.raises(WorkerError, match=r"fails in its probes with IndexError.*install"):
+        verify_model(model, "trainer")
 
 
 def test_workers_refuse_once_a_new_manifest_has_other_probes(spec):

@@ -6,7 +6,7 @@ import os
 import signal
 import socket
 
-from parallax_walk.errors import ConfigurationError, ParallaxError
+from parallax_walk.errors import ConfigurationError, ParallaxError, WorkerError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.core_dumps import disable_core_dumps
 from parallax_walk.training.probes import verify_inference, verify_training
