@@ -41,7 +41,9 @@ async def measure_rates(cluster, duration_s):
     await asyncio.sleep(duration_s)
     after = await asyncio.gather(*(read_totals(cluster, site_id) for site_id in site_ids))
     pairs = list(zip(before, after, strict=True))
-    medians = {key: statistics.median(new[key] - old[key] for old, new in pairs) for key in after[0]}
+    medians = {
+        key: statistics.median(new[key] - old[key] for old, new in pairs) for key in after[0]
+    }
     return {f"{key}_per_s": round(value / duration_s, 2) for key, value in medians.items()}
 
 
@@ -70,7 +72,11 @@ async def pause_walk(cluster):
 
 async def run_benchmark(arguments, directory):
     scenario = create_scenario(
-        arguments.site_count, adapter_mb=0.05, train_ms=arguments.train_ms, private=arguments.private, publish_interval_s=600.0
+        arguments.site_count,
+        adapter_mb=0.05,
+        train_ms=arguments.train_ms,
+        private=arguments.private,
+        publish_interval_s=600.0,
     )
     async with LocalCluster(scenario, directory) as cluster:
         await asyncio.sleep(SETTLING_S)

@@ -2,7 +2,10 @@
 
 import asyncio
 
-from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
+import pytest
+
+from parallax_walk.admin.recovery import RecoveryError
+from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import create_scenario
 from tests.admin.test_live_operations import OperatedCluster
 
@@ -38,11 +41,8 @@ def test_operator_starts_a_new_consortium_without_an_absent_member(tmp_path, mon
             assert (result["step"], result["may_have_lost_saved_updates"]) == (0, False)
             for site_id in cluster.site_ids[:-1]:
                 assert (await cluster.wait_for_update(site_id))["step"] < 10_000
-            await cluster.run_command(
-                *("recover", "--first-start", "--force", "--yes"),
-                *("--url", cluster.get_api_url("s000"), "--authority", cluster.authority_directory),
-                exit_code=1,
-            )
+            with pytest.raises(RecoveryError, match="--first-start does not apply"):
+                await cluster.run_recover("s000", "--first-start", "--force")
             assert (await cluster.get_status("s000")).manifest_serial == result["serial"]
 
     asyncio.run(run_test())

@@ -104,7 +104,6 @@ def test_another_candidate_finishes_after_one_fails_with_the_promises():
         simulation.loop.run_for(0.001)
     simulation.loop.run_for(0.008)
     simulation.stop_sites(candidates)
-    simulation.loop.run_for(1)
     others = simulation.list_others([*stopped, *candidates])
     assert simulation.hosts[others[0]].engine.replica.state.awaits_replacement
     simulation.start_sites(stopped)

@@ -260,14 +260,6 @@ def check_push_safety(
             f"acceptors can lose only {spare_count} and keep their quorum; {remedy}. After "
             f"--force, the walk may need `parallax recover`{voting_advice}"
         )
-    witness_count = get_witness_quorum_size(member_count)
-    if all_removed_ids and len(reachable_ids - removed_ids) < witness_count:
-        raise ConfigurationError(
-            f"manifest {manifest.serial} removes {', '.join(sorted(all_removed_ids))}, but "
-            f"{witness_count} of the {member_count} current members must store that change, and "
-            f"only {len(reachable_ids - removed_ids)} would remain; start the sites that are down, "
-            "or remove those first. After --force, the walk may need `parallax recover`"
-        )
     new_member_count = sum(not site.removed for site in manifest.sites)
     rekeyed_ids = reachable_ids & all_rekeyed_ids
     linked_ids = reachable_ids - rekeyed_ids
@@ -290,6 +282,14 @@ def check_push_safety(
             "members would be connected, and the walk needs a majority; push the files in the "
             f"authority's manifests directory one at a time and {action}, or start "
             "the sites that are down. After --force, the walk pauses until more sites connect"
+        )
+    witness_count = get_witness_quorum_size(member_count)
+    if all_removed_ids and len(reachable_ids - removed_ids) < witness_count:
+        raise ConfigurationError(
+            f"manifest {manifest.serial} removes {', '.join(sorted(all_removed_ids))}, but "
+            f"{witness_count} of the {member_count} current members must store that change, and "
+            f"only {len(reachable_ids - removed_ids)} would remain; start the sites that are down, "
+            "or remove those first. After --force, the walk may need `parallax recover`"
         )
 
     def is_quorum_lost(site_ids: set[str]) -> bool:

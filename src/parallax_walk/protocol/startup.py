@@ -90,7 +90,7 @@ def finish_rejoin(ready: Ready, environment: Environment) -> None:
     would have fenced it.
     """
     state, acknowledged = ready.state, ready.state.witness.acknowledged.anchor
-    if not state.has_rejoined and state.lease and _was_newest(state, state.witnessed):
+    if not state.has_rejoined and state.lease and was_newest(state, state.witnessed):
         ready.update_state(has_rejoined=True, rejoin_ranks={})
     is_unreplaced = (
         state.lease is not None
@@ -98,12 +98,12 @@ def finish_rejoin(ready: Ready, environment: Environment) -> None:
         or is_committee_always_fenced(list_memberships(acknowledged, environment.member_list))
     )
     if state.identity.has_lost_state and (
-        ready.state.has_rejoined or (is_unreplaced and _was_newest(state, acknowledged))
+        ready.state.has_rejoined or (is_unreplaced and was_newest(state, acknowledged))
     ):
         ready.update_state(identity=replace(state.identity, has_lost_state=False))
 
 
-def _was_newest(state: ReplicaState, record: Record) -> bool:
+def was_newest(state: ReplicaState, record: Record) -> bool:
     """Return whether no child of `record` had been certified when this process started."""
     voters = (voter for voter, rank in state.rejoin_ranks.items() if rank <= record.rank)
     is_current = record.rank[:2] == state.anchor.rank[:2] and not state.is_fenced

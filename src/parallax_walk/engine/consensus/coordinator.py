@@ -77,9 +77,15 @@ class Coordinator:
         remaining_s = get_remaining_lease_s(replica.state, replica.environment)
         if remaining_s > timeouts.LEASE_RENEWAL_MARGIN_S:
             return
+        is_unstarted = replica.anchor.is_founding and not context.can_witness(replica.anchor)
+        if is_unstarted or not replica.get_committee_status().has_running_quorum:
+            return
         target = coordinator, replica.anchor.rank[:2]
         is_overdue = now - self._requested_at >= timeouts.CONFIRMATION_RESEND_INTERVAL_S
-        if is_overdue or target != self._last_request:
+        is_new = target != self._last_request and (
+            now - self._requested_at >= get_round_interval_s(context)
+        )
+        if is_overdue or is_new:
             self._requested_at, self._last_request = now, target
             request = ConfirmationRequest(context.holder.boot_id, now, is_urgent=not remaining_s)
             context.network.send(coordinator, request)

@@ -7,6 +7,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.replica_view import QuorumRead
 from parallax_walk.protocol.inputs import FinishReads, FinishRejoin, StartReadRound
 from parallax_walk.protocol.reads import is_read_confirmed
+from parallax_walk.protocol.startup import was_newest
 
 
 class QuorumReads:
@@ -55,10 +56,19 @@ class QuorumReads:
             self._progress_at = self._context.get_time()
         if is_new and replica.state.needs_rejoin:
             replica.apply_input(FinishRejoin())
-        if self._reads or replica.state.needs_rejoin:
+        if self._reads or self._lacks_rejoin_replies():
             self._start_round_if_due()
-        else:
+        elif not replica.state.needs_rejoin:
             replica.apply_input(FinishReads())
+
+    def _lacks_rejoin_replies(self) -> bool:
+        """When a whole network starts, a needless round costs a message from every site."""
+        state = self._replica.state
+        return (
+            state.needs_rejoin
+            and self._replica.get_committee_status().has_running_quorum
+            and not was_newest(state, state.anchor)
+        )
 
     def _start_round_if_due(self) -> None:
         context, committee = self._context, self._replica.anchor.child_acceptors

@@ -21,7 +21,7 @@ from parallax_walk.protocol.state import Replacement
 from parallax_walk.protocol.witnessing import can_answer_call
 from parallax_walk.status import PauseCause
 
-MAX_BACKOFF_EXPONENT = 4
+MAX_BACKOFF_EXPONENT = 6
 
 
 class Replacer:
@@ -42,9 +42,12 @@ class Replacer:
         self._notices = notices
         self.is_candidate = False
         self._needed_since = math.inf
-        self._called_at = self._quiet_until = self._fetch_started_at = -math.inf
-        # The ballots that this site has seen fail, or still under way, since the last success.
-        self._ballot_count = 0
+        self._called_at = self._progress_at = self._quiet_until = self._fetch_started_at = -math.inf
+        self._answer_count = 0
+        # The candidate to which this site has given way.
+        self._rival: int | None = None
+        # The ballots that this site has seen since the last success, and its calls that timed out.
+        self._attempt_count = 0
         self._configuration = replica.anchor.rank[:2]
         # The chain that the candidate would extend, and the sites that have its weights.
         self._parent: Chain | None = None
@@ -69,6 +72,11 @@ class Replacer:
             self._continue_candidacy(state.replacement)
         else:
             self._needed_since = min(self._needed_since, now)
+            if (
+                self._rival is not None
+                and self._rival not in self._context.topology.get_view().durable
+            ):
+                self._withdraw(quiet_s=0)
             overdue_s = now - max(self._needed_since + delay_s, self._quiet_until)
             if overdue_s >= 0 and overdue_s >= self._get_rank_delay_s():
                 self.is_candidate = True
@@ -105,15 +113,15 @@ class Replacer:
             (other not in acceptors, other) < (site not in acceptors, site)
             for other in self._context.topology.get_view().durable
         )
-        return 2 * timeouts.RANK_DELAY_S * math.log2(1 + rank)
+        return 2 * timeouts.RANK_DELAY_S * min(rank, 3 * math.log2(1 + rank))
 
     def _get_timeout_s(self) -> float:
-        exponent = min(max(0, self._ballot_count - 1), MAX_BACKOFF_EXPONENT)
-        return timeouts.REPLACEMENT_RETRY_INTERVAL_S * 2.0**exponent
+        exponent = min(max(0, self._attempt_count - 1), MAX_BACKOFF_EXPONENT)
+        return timeouts.REPLACEMENT_RETRY_INTERVAL_S * 1.5**exponent
 
     def _call_members(self, phase: ReplacementPhase) -> None:
         context, replica = self._context, self._replica
-        self._called_at = context.get_time()
+        self._called_at = self._progress_at = context.get_time()
         if phase is ReplacementPhase.CONFIRM:
             # A voter id from after this call may belong to a disk that lost a higher promise.
             self._committee = choose_replacing_committee(context, replica.anchor)
@@ -125,11 +133,17 @@ class Replacer:
 
     def _continue_candidacy(self, call: Replacement) -> None:
         replica, phase = self._replica, call.request.phase
-        elapsed_s = self._context.get_time() - self._called_at
+        now = self._context.get_time()
+        if (
+            answer_count := len(call.reply.sites) + len(call.reply.lost_sites)
+        ) != self._answer_count:
+            self._answer_count, self._progress_at = answer_count, now
         has_answers = replacement.has_enough_answers(replica.state, replica.environment)
         is_complete = self._calls.is_complete(call.request.call_id)
         # Each further answer is one more disk that would have to be rolled back to lose a save.
-        is_decided = has_answers and (is_complete or elapsed_s >= timeouts.REPLACEMENT_GRACE_S)
+        is_decided = has_answers and (
+            is_complete or now - self._called_at >= timeouts.REPLACEMENT_GRACE_S
+        )
         if is_decided:
             self._select_parent(call)
         elif is_complete and not has_answers:
@@ -143,7 +157,8 @@ class Replacer:
             self._call_members(ReplacementPhase.PROMISE)
         elif is_decided and has_weights:
             self._propose_record(call)
-        elif elapsed_s >= self._get_timeout_s():
+        elif now - self._progress_at >= self._get_timeout_s():
+            self._attempt_count += not (is_complete or is_decided)
             self._call_members(ReplacementPhase.PRE_VOTE)
 
     def _announce_restores(self, call: Replacement) -> None:
@@ -170,7 +185,7 @@ class Replacer:
                 self._fetch_started_at = self._context.get_time()
         elif available:
             # Another candidate may have a better link to them.
-            self._withdraw(quiet_s=4 * self._get_timeout_s())
+            self._withdraw(quiet_s=6 * self._get_timeout_s())
         elif chains and all(
             item.tail.weights_hash in call.request.weights_hashes for item in chains
         ):
@@ -207,19 +222,22 @@ class Replacer:
         record = entry.record
         signature = context.host.signer.sign(encode_vote(record.hash, record.configuration))
         replica.apply_input(ProposeReplacement(entry, signature))
-        answer_count = len(call.reply.sites | call.reply.lost_sites)
         site_ids = [context.get_site_id(voter.site) for voter in committee]
         context.log_event(
-            events.CommitteeReplaced(record.slot, record.step, answer_count, site_ids)
+            events.CommitteeReplaced(record.slot, record.step, self._answer_count, site_ids)
         )
 
     def _reset_backoff(self, records: list[Record]) -> None:
         if (configuration := records[-1].rank[:2]) != self._configuration:
-            self._configuration, self._ballot_count, self._needed_since = configuration, 0, math.inf
+            self._configuration, self._attempt_count, self._needed_since = (
+                configuration,
+                0,
+                math.inf,
+            )
             self._withdraw(quiet_s=0)
 
     def _withdraw(self, quiet_s: float) -> None:
-        self.is_candidate, self._parent = False, None
+        self.is_candidate, self._parent, self._rival = False, None, None
         self._unobtainable_hashes.clear()
         self._quiet_until = self._context.get_time() + quiet_s
 
@@ -227,7 +245,8 @@ class Replacer:
         """Give way to a higher ballot and, in a pre-vote, to a lower site index."""
         if not isinstance(request, ReplacementRequest):
             return
-        self._ballot_count += request.phase is ReplacementPhase.PROMISE
+        self._attempt_count += request.phase is ReplacementPhase.PROMISE
         own, site = self._replica.state.replacement, self._context.site
         if not (self.is_candidate and own) or (request.ballot, site) > (own.request.ballot, caller):
-            self._withdraw(quiet_s=2 * self._get_timeout_s())
+            self._withdraw(quiet_s=4 * self._get_timeout_s())
+            self._rival = caller
