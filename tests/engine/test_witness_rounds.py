@@ -5,10 +5,12 @@ from collections import Counter
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.consensus.coordinator import get_round_interval_s
 from parallax_walk.engine.consensus.member_calls import MAX_UNANSWERED_COUNT
 from parallax_walk.engine.messages import TreeReply, TreeRequest
 from parallax_walk.protocol.leases import LEASE_DURATION_S
+from parallax_walk.testbed.scenario import create_scenario
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -74,3 +76,16 @@ def test_member_that_does_not_answer_delays_no_save_and_gets_few_requests():
     requests = collect_requests(simulation, site)
     simulation.wait_for_saves(10, timeout_s=8)
     assert 0 < len(requests) <= MAX_UNANSWERED_COUNT
+
+
+def test_site_rejoins_although_the_committee_changes_several_times_in_each_round():
+    simulation = ScriptedSimulation(
+        30,
+        scenario=create_scenario(30, train_ms=20),
+        walk=WalkSettings(placement="route"),
+        privacy=PrivacySettings(enabled=False),
+    )
+    site = simulation.list_others(simulation.list_acceptors())[0]
+    simulation.cut_power([site])
+    simulation.start_site(site)
+    assert simulation.loop.run_until(lambda: simulation.hosts[site].engine.replica.has_rejoined, 8)

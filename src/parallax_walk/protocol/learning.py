@@ -63,7 +63,7 @@ def commit_chain(ready: Ready, committed: Chain) -> None:
     elif anchor.configuration != state.anchor.configuration:
         _abandon_records(ready, anchor)
     if anchor.rank[:2] != state.anchor.rank[:2]:
-        ready.update_state(rounds={}, replacement=None)
+        ready.update_state(rounds={}, replacement=None, rejoin_rank=None)
     ancestors = _find_ancestors(state, anchor)
     # An audit needs the certificate of a record that closes a term. The ledger sync brings it.
     # A record that a recovery or a replacement adopts may have no certificate on any site.

@@ -14,7 +14,7 @@ from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.learning import learn_chain
 from parallax_walk.protocol.messages import ReadIndexReply, ReadIndexRequest
 from parallax_walk.protocol.outputs import Ready
-from parallax_walk.protocol.records import Voter
+from parallax_walk.protocol.records import Voter, get_quorum_size
 from parallax_walk.protocol.state import ReplicaState, get_remaining_lease_s, is_active
 
 
@@ -45,14 +45,18 @@ def receive_reply(
     if is_needed and learn_chain(ready, environment, reply.accepted):
         ready.update_state(read_replies={**state.read_replies, voter: reply})
         if state.needs_rejoin:
-            _record_rejoin_rank(ready, voter, reply.accepted)
+            _record_rejoin_rank(ready)
 
 
-def _record_rejoin_rank(ready: Ready, voter: Voter, accepted: Chain) -> None:
-    state, rank = ready.state, accepted.tail.rank
-    voters = (*state.witnessed.child_acceptors, *state.anchor.child_acceptors)
-    ranks = {key: item for key, item in state.rejoin_ranks.items() if key in voters}
-    ready.update_state(rejoin_ranks={**ranks, voter: min(rank, ranks.get(voter, rank))})
+def _record_rejoin_rank(ready: Ready) -> None:
+    """An acceptor that has accepted the end of its term gives no bound: the next may have begun."""
+    state, anchor = ready.state, ready.state.anchor
+    committee, replies = anchor.child_acceptors, state.read_replies
+    tails = [replies[voter].accepted.tail for voter in committee if voter in replies]
+    ranks = sorted(tail.rank for tail in tails if tail.rank <= anchor.rank or not tail.closes_term)
+    if len(ranks) >= (quorum_size := get_quorum_size(len(committee))):
+        rank = max(anchor.rank, ranks[quorum_size - 1])
+        ready.update_state(rejoin_rank=min(rank, state.rejoin_rank or rank))
 
 
 def is_read_confirmed(state: ReplicaState, environment: Environment, arrival_id: int) -> bool:

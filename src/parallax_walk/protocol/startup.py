@@ -10,7 +10,6 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.forks import Fork, is_conflict, is_same_history
 from parallax_walk.protocol.learning import (
@@ -91,7 +90,7 @@ def finish_rejoin(ready: Ready, environment: Environment) -> None:
     """
     state, acknowledged = ready.state, ready.state.witness.acknowledged.anchor
     if not state.has_rejoined and state.lease and was_newest(state, state.witnessed):
-        ready.update_state(has_rejoined=True, rejoin_ranks={})
+        ready.update_state(has_rejoined=True)
     is_unreplaced = (
         state.lease is not None
         or acknowledged.is_founding
@@ -105,6 +104,6 @@ def finish_rejoin(ready: Ready, environment: Environment) -> None:
 
 def was_newest(state: ReplicaState, record: Record) -> bool:
     """Return whether no child of `record` had been certified when this process started."""
-    voters = (voter for voter, rank in state.rejoin_ranks.items() if rank <= record.rank)
-    is_current = record.rank[:2] == state.anchor.rank[:2] and not state.is_fenced
-    return is_current and has_quorum(record, voters)
+    return (
+        state.rejoin_rank is not None and record.rank >= state.rejoin_rank and not state.is_fenced
+    )

@@ -113,8 +113,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
     is_caught_up: bool = False
     # The hash of an anchor that the ledger of a site ahead neither extended nor contradicted.
     unconfirmed_hash: bytes | None = None
-    # By acceptor, the lowest rank of an accepted tail that it has reported to this process.
-    rejoin_ranks: Mapping[Voter, Rank] = {}
+    # No record of the anchor's configuration beyond this rank was certified before this start.
+    rejoin_rank: Rank | None = None
     # From the newest round that began after a request of this process. None before the first.
     lease: Lease | None = None
     # Whether there was such a round, and `witness.witnessed` has all that preceded this start.
