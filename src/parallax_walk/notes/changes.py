@@ -21,7 +21,9 @@ class ImportRefusedError(ParallaxError):
     """The run stores nothing. The message names the cause and the remedy, and quotes no source."""
 
     def __init__(self, location: str | None, reason: str) -> None:
-        super().__init__(f"nothing was stored: {location + ': ' if location else ''}{reason}")
+        super().__init__(
+            f"nothing was changed, because of {location}: {reason}" if location else reason
+        )
 
 
 class Action(IntEnum):
