@@ -55,6 +55,8 @@ class Change(msgspec.Struct, gc=False):
     max_version: bytes = NO_VERSION
     file: str = ""
     position: str = ""
+    # As release 0.4.0 stored `text`, if that differs.
+    earlier_text: bytes | None = None
 
 
 class Link(msgspec.Struct, gc=False):
