@@ -3,8 +3,8 @@
 import pytest
 
 from parallax_walk.model.chat import ChatMessage
-from parallax_walk.notes.formats.examples import UnknownFieldError, read_example
 from parallax_walk.notes.note import Conversation, PromptCompletion, decode_note, encode_note
+from parallax_walk.notes.readers.examples import UnknownFieldError, read_example
 
 QUESTION, ANSWER = {"role": "user", "content": "Code?"}, {"role": "assistant", "content": "J45"}
 

@@ -5,7 +5,7 @@ import pytest
 
 from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.types import GenerationRequest
-from parallax_walk.notes.formats.examples import read_example
+from parallax_walk.notes.readers.examples import read_example
 from parallax_walk.serving.completion_request import MessageBody, _convert_message
 from parallax_walk.training.replay import load_model
 from tests.notes.note_files import run_prepare

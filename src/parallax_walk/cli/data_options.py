@@ -1,198 +1,118 @@
 """The options with which `data prepare` and `data remove` read source files."""
 
 import dataclasses
+import functools
+import inspect
+from collections.abc import Callable
 from typing import Annotated, Any
 
 import typer
 
-from parallax_walk.errors import ConfigurationError
-from parallax_walk.notes.answers import Answers
-from parallax_walk.notes.formats.rows import Quoting, ReadOptions, SourceFormat
-from parallax_walk.notes.identifiers import parse_server_base
-from parallax_walk.notes.note import NoteStatus
-from parallax_walk.notes.source_answers import (
-    BinaryIds,
-    DeletedNotes,
-    EarlierIdType,
-    Question,
-    SameText,
-)
+from parallax_walk.notes.readers.options import ReadOptions
 
+Command = Callable[..., None]
 
-def _create_option(name: str, description: str, **settings: Any) -> Any:
-    return typer.Option(name, help=description, rich_help_panel="Reading sources", **settings)
-
-
-TextColumn = Annotated[
-    str | None, _create_option("--text-column", "The column or field of the note. Default: text.")
-]
-PromptColumn = Annotated[
-    str | None, _create_option("--prompt-column", "The prompt of an example. Default: prompt.")
-]
-CompletionColumn = Annotated[
-    str | None, _create_option("--completion-column", "Its answer. Default: completion.")
-]
-MessagesColumn = Annotated[
-    str | None, _create_option("--messages-column", "A conversation. Default: messages.")
-]
-PatientColumn = Annotated[
-    str | None,
-    _create_option(
+# The flag and the help of each field of ReadOptions.
+_COMMON_OPTIONS = {
+    "source_name": ("--source", "Names the exporting system, if the directory has several."),
+    "note_id_prefix": ("--note-id-prefix", "Separates these note identifiers from other systems'."),
+    "text_column": ("--text-column", "The column or field of the note. Default: text."),
+    "prompt_column": ("--prompt-column", "The prompt of an example. Default: prompt."),
+    "input_column": ("--input-column", "Is appended to the prompt. Default: input."),
+    "completion_column": ("--completion-column", "The answer of an example. Default: completion."),
+    "messages_column": ("--messages-column", "A conversation. Default: messages."),
+    "patient_column": (
         "--patient-column",
         "The patient's identifier, or '' for none. Default: mrn, patient_id or subject_id.",
     ),
-]
-NoteIdColumn = Annotated[
-    str | None,
-    _create_option(
+    "note_id_column": (
         "--note-id-column",
         "The note's identifier, or '' for none. Default: note_id or document_id.",
     ),
-]
-LineColumn = Annotated[
-    str | None,
-    _create_option(
+    "line_column": (
         "--line-column",
         "Orders the rows of one note, or '' for none. Default: line or line_number.",
     ),
-]
-StatusColumn = Annotated[
-    str | None, _create_option("--status-column", "Says whether the note is current or retracted.")
-]
-CurrentStatuses = Annotated[
-    list[str] | None, _create_option("--current-status", "A status of the notes to train on.")
-]
-RetractedStatuses = Annotated[
-    list[str] | None, _create_option("--retracted-status", "A status of the notes to remove.")
-]
-DraftStatuses = Annotated[
-    list[str] | None, _create_option("--draft-status", "A status of notes that are not final yet.")
-]
-VersionFormat = Annotated[
-    str | None, _create_option("--version-format", "Such as '%d.%m.%Y %H:%M', decimal or dotted.")
-]
-VersionColumn = Annotated[
-    str | None, _create_option("--version-column", "A number or time that grows with each change.")
-]
-IgnoresOtherColumns = Annotated[
-    bool, _create_option("--ignore-other-columns", "The columns without a role have no meaning.")
-]
-NoteIdPrefix = Annotated[
-    str, _create_option("--note-id-prefix", "Separates these note identifiers from other systems'.")
-]
-PatientSystem = Annotated[
-    str | None, _create_option("--patient-system", "The system of a FHIR Patient's record number.")
-]
-ServerAliases = Annotated[
-    list[str] | None,
-    _create_option("--server-alias", "HOST=HOST: two hosts of one FHIR server, as with a proxy."),
-]
-TrustsNoteIds = Annotated[
-    bool,
-    _create_option("--trust-note-ids", "An identifier always names the same note."),
-]
-RetractsAnyCopy = Annotated[
-    bool,
-    _create_option(
-        "--retract-any-copy", "A retraction without an identifier may erase any one of its matches."
+    "patient_system": ("--patient-system", "The system of a FHIR Patient's record number."),
+    "binary_ids": ("--binary-ids", "What short identifiers in a binary Parquet column are."),
+    "source_format": ("--format", "Default: from each file's suffix."),
+    "separator": ("--separator", "CSV separator. Default: from the header row."),
+    "quoting": ("--quoting", "Whether quotes enclose CSV fields. Default: yes, with a check."),
+    "has_trailing_separators": ("--trailing-separators", "CSV rows may end in extra separators."),
+    "header_line": ("--header-line", "The line of the CSV header."),
+    "encoding": ("--encoding", "Text encoding, such as cp1252 or utf-16."),
+    "skips_bad_rows": ("--skip-bad-rows", "Leave out the rows that would fail the run."),
+}
+_IMPORT_OPTIONS = {
+    "status_column": ("--status-column", "Says whether the note is current or retracted."),
+    "current_statuses": ("--current-status", "A status of the notes to train on."),
+    "retracted_statuses": ("--retracted-status", "A status of the notes to remove."),
+    "draft_statuses": ("--draft-status", "A status of notes that are not final yet."),
+    "allows_omitted_status": (
+        "--allow-omitted-status",
+        "A JSON file without the status field retracts all its notes.",
     ),
-]
-AllowsPrefixChange = Annotated[
-    bool,
-    _create_option("--allow-prefix-change", "R17, and 17 under the prefix R, are one note."),
-]
-AllowsOmittedStatus = Annotated[
-    bool,
-    _create_option(
-        "--allow-omitted-status", "A JSON file without the status field retracts all its notes."
+    "version_column": ("--version-column", "A number or time that grows with each change."),
+    "version_format": ("--version-format", "Such as '%d.%m.%Y %H:%M', decimal or dotted."),
+    "order": ("--order", "What orders the rows of a table without versions. Default: run."),
+    "ignored_columns": ("--ignore-column", "A column that has no meaning."),
+    "ignores_other_columns": (
+        "--ignore-other-columns",
+        "The columns of a new source that have no role have no meaning.",
     ),
-]
-SameTextOption = Annotated[
-    SameText | None,
-    _create_option("--same-text", "Who a patient is whose texts are stored for another patient."),
-]
-MovedNotes = Annotated[
-    SameText | None,
-    _create_option("--moved-notes", "Whether notes moved between the numbers of one patient."),
-]
-DeletedNotesOption = Annotated[
-    DeletedNotes | None,
-    _create_option("--deleted-notes", "Decides deletions whose order is not known."),
-]
-DoubleEntries = Annotated[
-    DeletedNotes | None,
-    _create_option("--double-entries", "Decides notes that have the text of a removed one."),
-]
-BinaryIdsOption = Annotated[
-    BinaryIds | None,
-    _create_option("--binary-ids", "What short identifiers in a binary Parquet column are."),
-]
-EarlierIdTypeOption = Annotated[
-    EarlierIdType | None,
-    _create_option(
-        "--earlier-id-type", "The type of the identifiers' column before release 0.5.0."
+    "ignores_leading_zeros": (
+        "--ignore-leading-zeros",
+        "0123 and 123 in one file are one patient.",
     ),
-]
-HasCompleteNotes = Annotated[
-    bool, _create_option("--complete-notes", "The export has every line of a changed note.")
-]
-IgnoresVersions = Annotated[
-    bool, _create_option("--ignore-versions", "These rows replace stored notes of any version.")
-]
-ReplacesAnswers = Annotated[
-    bool, _create_option("--replace-answers", "This run's answers correct the remembered ones.")
-]
-Format = Annotated[
-    SourceFormat | None, _create_option("--format", "Default: from each file's suffix.")
-]
-Separator = Annotated[
-    str | None, _create_option("--separator", "CSV separator. Default: from the header row.")
-]
-QuotingOption = Annotated[
-    Quoting | None,
-    _create_option("--quoting", "Whether quotes enclose CSV fields. Default: yes, with a check."),
-]
-HeaderLine = Annotated[
-    int | None, _create_option("--header-line", "The line of the CSV header.", min=1, max=10_000)
-]
-Encoding = Annotated[str, _create_option("--encoding", "Text encoding, such as cp1252 or utf-16.")]
-SkipsBadRows = Annotated[
-    bool, _create_option("--skip-bad-rows", "Leave out the rows that would fail the run.")
-]
+    "server_aliases": (
+        "--server-alias",
+        "Another host, or host and base path, of the FHIR server.",
+    ),
+    "has_unique_ids": ("--unique-ids", "No two FHIR documents share any id or identifier value."),
+    "allowed_security_labels": ("--allow-security-label", "Import FHIR documents with this label."),
+    "replaces_answers": ("--replace-answers", "This run's options and files change the contract."),
+    "allows_markup": ("--allow-markup", "Store HTML, RTF and base64 as they are."),
+    "sequence_length": ("--sequence-length", "training.sequence_length, to report long notes."),
+}
+_LIMITS: dict[str, dict[str, Any]] = {
+    "header_line": {"min": 1, "max": 10_000},
+    "sequence_length": {"min": 1},
+}
 
 
-def create_read_options(parameters: dict[str, Any]) -> ReadOptions:
-    """`parameters` are a command's, which are named like the fields of ReadOptions."""
-    names = {field.name for field in dataclasses.fields(ReadOptions)}
-    values = {name: value for name, value in parameters.items() if name in names}
-    if values["separator"] == r"\t":
-        values["separator"] = "\t"
-    given = {
-        Question.STATUS + value.strip().casefold(): status.name
-        for status in (NoteStatus.CURRENT, NoteStatus.DRAFT, NoteStatus.RETRACTED)
-        for value in parameters.get(f"{status.name.lower()}_statuses") or ()
-    }
-    given |= {
-        question: str(parameters[question])
-        for question in Question
-        if parameters.get(question) not in (None, False)
-    }
-    for value in parameters.get("server_aliases") or ():
-        alias, host = _parse_server_alias(value)
-        given[f"{Question.SERVER_ALIAS}{alias}={host}"] = "True"
-    if values["note_id_column"] in ("", "id"):
-        given[Question.FHIR_NOTE_ID] = values["note_id_column"]
-    if values["patient_column"] == "":
-        given[Question.ALLOWS_MISSING_SUBJECT] = "True"
-    return ReadOptions(**values, answers=Answers(given, parameters.get("replaces_answers", False)))
+def add_read_options(is_removal: bool = False) -> Callable[[Command], Command]:
+    """Replace a command's parameter `read_options` by one option for each of its fields."""
+    options = _COMMON_OPTIONS if is_removal else _COMMON_OPTIONS | _IMPORT_OPTIONS
+
+    def decorate_command(command: Command) -> Command:
+        @functools.wraps(command)
+        def run_command(**arguments: Any) -> None:
+            values = {name: value for name in options if (value := arguments.pop(name)) is not None}
+            if values.get("separator") == r"\t":
+                values["separator"] = "\t"
+            if is_removal:
+                values.update(is_removal=True, allows_markup=True, ignores_other_columns=True)
+            command(read_options=ReadOptions(**values), **arguments)
+
+        parameters = dict(inspect.signature(command).parameters)
+        del parameters["read_options"]
+        parameters |= {name: _create_parameter(name, *option) for name, option in options.items()}
+        run_command.__dict__["__signature__"] = inspect.Signature(list(parameters.values()))
+        run_command.__annotations__ = {name: item.annotation for name, item in parameters.items()}
+        return run_command
+
+    return decorate_command
 
 
-def _parse_server_alias(value: str) -> tuple[str, str]:
-    hosts = [parse_server_base(f"https://{name.strip()}/Patient/1") for name in value.split("=")]
-    match hosts:
-        case [str(alias), str(host)] if "//" not in value:
-            return alias, host
-    raise ConfigurationError(
-        "--server-alias must be two hosts, as in proxy.example=fhir.example:8443, or two base "
-        f"paths, as in fhir.example/r4=fhir.example/r5, got {value!r}"
+def _create_parameter(name: str, flag: str, description: str) -> inspect.Parameter:
+    field = next(field for field in dataclasses.fields(ReadOptions) if field.name == name)
+    is_repeatable = field.default == ()
+    option = typer.Option(
+        flag, help=description, rich_help_panel="Reading sources", **_LIMITS.get(name, {})
+    )
+    return inspect.Parameter(
+        name,
+        inspect.Parameter.KEYWORD_ONLY,
+        default=None if is_repeatable else field.default,
+        annotation=Annotated[list[str] | None if is_repeatable else field.type, option],
     )

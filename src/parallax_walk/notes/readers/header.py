@@ -6,12 +6,14 @@ import re
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from parallax_walk.notes.formats.columns import (
+from parallax_walk.notes.contract import Contract
+from parallax_walk.notes.readers.columns import (
     describe_note_columns,
     has_note_column,
     is_patient_column,
 )
-from parallax_walk.notes.formats.rows import ReadOptions, SourceFileError
+from parallax_walk.notes.readers.options import ReadOptions
+from parallax_walk.notes.readers.rows import SourceFileError
 
 SEPARATORS = ",;\t|"
 # A file with one column has no separator, so commas in its unquoted notes are text.
@@ -28,7 +30,7 @@ class Header(NamedTuple):
     separator: str
 
 
-def find_header(lines: Sequence[str], options: ReadOptions) -> Header | None:
+def find_header(lines: Sequence[str], contract: Contract, options: ReadOptions) -> Header | None:
     """Return the first line that names a note column, split into the most cells."""
     for line_number, line in enumerate(lines, 1):
         if options.header_line not in (None, line_number):
@@ -37,22 +39,22 @@ def find_header(lines: Sequence[str], options: ReadOptions) -> Header | None:
             Header(line_number, names, separator)
             for separator in options.separator or SINGLE_COLUMN_SEPARATOR + SEPARATORS
             for _, names in split_records([line], separator)
-            if has_note_column(names, options)
+            if has_note_column(names, contract)
         ]
         if headers:
             return max(headers, key=lambda header: len(header.names))
     return None
 
 
-def require_header(lines: Sequence[str], options: ReadOptions) -> Header:
+def require_header(lines: Sequence[str], contract: Contract, options: ReadOptions) -> Header:
     """Raise SourceFileError unless exactly one of `lines` can be the header."""
-    header = find_header(lines, options)
+    header = find_header(lines, contract, options)
     # The messages quote no line: in a file without a header, the lines are notes.
     if header is None:
         searched = f"line {options.header_line}" if options.header_line else "the first lines"
         raise SourceFileError(
-            f"no header with a column named {describe_note_columns(options)} in {searched}; "
-            "check --text-column, --separator and --encoding"
+            f"no header in {searched} has a column named {describe_note_columns(contract)}, and "
+            "--separator and --encoding"
         )
     if options.header_line is not None:
         return header
@@ -69,7 +71,7 @@ def require_header(lines: Sequence[str], options: ReadOptions) -> Header:
             "--header-line if the other lines are titles"
         )
     # A title such as `Format,Text` also names the text column.
-    for line_number, other in _list_later_headers(lines, header, options):
+    for line_number, other in _list_later_headers(lines, header, contract, options):
         if other != header.names:
             raise SourceFileError(
                 f"line {header.line_number} and line {line_number} may both be the header; "
@@ -95,7 +97,7 @@ def split_records(
 
 
 def _list_later_headers(
-    lines: Sequence[str], header: Header, options: ReadOptions
+    lines: Sequence[str], header: Header, contract: Contract, options: ReadOptions
 ) -> Iterator[tuple[int, list[str]]]:
     for line_count, record in split_records(lines[header.line_number :], header.separator):
         line_number = header.line_number + line_count
@@ -107,14 +109,14 @@ def _list_later_headers(
                 cells for other in SEPARATORS for _, cells in split_records([line], other)
             ]
         for cells in candidates:
-            if is_possible_header(cells, options):
+            if is_possible_header(cells, contract):
                 yield line_number, cells
 
 
-def is_possible_header(cells: Sequence[str], options: ReadOptions) -> bool:
+def is_possible_header(cells: Sequence[str], contract: Contract) -> bool:
     """Whether `cells` are several names, of which one is a note's or a patient's column."""
     if len(cells) < 2 or not is_header_like(cells):
         return False
-    return has_note_column(cells, options) or any(
-        is_patient_column(cell, options) for cell in cells
+    return has_note_column(cells, contract) or any(
+        is_patient_column(cell, contract.columns.get("patient")) for cell in cells
     )

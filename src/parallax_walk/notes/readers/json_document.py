@@ -5,14 +5,13 @@ import re
 from collections.abc import Iterator
 from typing import IO, Any
 
-from parallax_walk.notes.formats.json_lines import RecordParser, read_json_lines
-from parallax_walk.notes.formats.rows import (
+from parallax_walk.notes.readers.json_lines import JsonRow, RecordParser, read_json_lines
+from parallax_walk.notes.readers.rows import (
     MAX_NOTE_CHARACTERS,
-    ReadOptions,
-    Row,
     SourceFileError,
     decode_stream,
 )
+from parallax_walk.notes.readers.sources import SourceFile
 
 CHUNK_CHARACTERS = 1024 * 1024
 
@@ -24,10 +23,10 @@ _NON_WHITESPACE = re.compile(r"\S")
 _ITEM_END = re.compile(r"\s*(?:,|(?=\]))")
 
 
-def read_json_document(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
-    text_stream = decode_stream(stream, options.encoding)
+def read_json_document(stream: IO[bytes], file: SourceFile) -> Iterator[JsonRow]:
+    text_stream = decode_stream(stream, file.options.encoding)
     buffer = text_stream.read(CHUNK_CHARACTERS)
-    parser = RecordParser(options)
+    parser = RecordParser(file)
     if start := _ARRAY_START.match(buffer):
         for number, item in enumerate(read_array_items(text_stream, buffer[start.end() :]), 1):
             yield from parser.parse_record(f"item {number}", item)
@@ -36,7 +35,8 @@ def read_json_document(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]
         yield from parser.parse_record("line 1", record)
     else:
         stream.seek(0)
-        yield from read_json_lines(stream, options)
+        yield from read_json_lines(stream, file)
+    parser.check_file()
 
 
 def read_object(text_stream: IO[str], buffer: str) -> Any:

@@ -3,9 +3,9 @@
 import re
 from collections.abc import Sequence
 
-from parallax_walk.notes.formats.columns import Layout
-from parallax_walk.notes.formats.header import Header
-from parallax_walk.notes.formats.rows import SourceFileError
+from parallax_walk.notes.readers.columns import Layout
+from parallax_walk.notes.readers.header import Header
+from parallax_walk.notes.readers.rows import SourceFileError
 
 QUOTING_REMEDY = "if quotes are ordinary text in this file, pass --quoting none"
 # A field with this many lines that look like rows is ambiguous whatever the other fields are.
@@ -19,7 +19,7 @@ class QuotingCheck:
     def __init__(self, header: Header, layout: Layout) -> None:
         self._separator = header.separator
         self._column_count = len(header.names)
-        self._content_indices = {layout.text, layout.prompt, layout.completion, layout.messages}
+        self._content_indices = layout.content_indices
         self._has_unquoted_row = False
         self._clear_count = 0
         self._ambiguous_count = 0

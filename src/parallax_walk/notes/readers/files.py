@@ -6,17 +6,19 @@ import os
 import re
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import replace
 from pathlib import Path
 from typing import IO, cast
 from urllib.parse import unquote
 
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.notes.formats.delimited import read_delimited
-from parallax_walk.notes.formats.json_document import read_json_document
-from parallax_walk.notes.formats.json_lines import read_json_lines
-from parallax_walk.notes.formats.rows import ReadOptions, Row, SourceFileError, SourceFormat
-from parallax_walk.notes.formats.text_file import read_text_file
+from parallax_walk.notes.changes import FILE_NAME_TYPE
+from parallax_walk.notes.readers.delimited import read_delimited
+from parallax_walk.notes.readers.json_document import read_json_document
+from parallax_walk.notes.readers.json_lines import JsonRow, read_json_lines
+from parallax_walk.notes.readers.options import SourceFormat
+from parallax_walk.notes.readers.rows import SourceFileError
+from parallax_walk.notes.readers.sources import RunSources, SourceFile
+from parallax_walk.notes.readers.text_file import read_text_file
 
 CHUNK_BYTES = 1024 * 1024
 # Hidden entries, and what file managers, Office and Spark leave beside the data.
@@ -27,7 +29,13 @@ IGNORED_NAME = re.compile(
 )
 # How Spark, Hive and Arrow write a column by which a table is partitioned.
 _PARTITION = re.compile(r"([^=]+)=(?:__HIVE_DEFAULT_PARTITION__)?(.*)")
-_TABLE_LOG_NAMES = ("_delta_log", ".hoodie")
+# Where Delta, Hudi, Iceberg and Paimon tables log which of their rows and files are current.
+_TABLE_LOG_PATTERNS = (
+    "_delta_log",
+    ".hoodie",
+    "metadata/*.metadata.json*",
+    "manifest/manifest-list-*",
+)
 SUFFIX_FORMATS = {
     **dict.fromkeys((".jsonl", ".ndjson"), SourceFormat.JSONL),
     ".json": SourceFormat.JSON,
@@ -37,22 +45,31 @@ SUFFIX_FORMATS = {
 }
 
 
-def find_source_files(sources: Sequence[Path], output_directory: Path) -> Iterator[Path]:
-    """Expand directories in sorted order, without ignored names and `output_directory`."""
+def find_source_files(
+    sources: Sequence[Path], output_directory: Path
+) -> Iterator[tuple[Path, bytes]]:
+    """Yield each file that is not ignored or in `output_directory`, and its name as a version."""
     excluded = output_directory.resolve()
     for source in sources:
         if source.is_file():
-            yield source
+            _check_table_log(source.parent, source)
+            yield source, _encode_file_name(source.name)
             continue
         if not source.is_dir():
             raise ConfigurationError(f"source {source} is not a regular file or a directory")
         if source.resolve() == excluded:
             raise ConfigurationError(f"--output must differ from the source directory {source}")
-        yield from _list_directory(source, excluded)
+        for path in _list_directory(source, excluded):
+            yield path, _encode_file_name(str(path.relative_to(source)))
+
+
+def _encode_file_name(name: str) -> bytes:
+    """Digits compare as numbers, so that night10 follows night9."""
+    return FILE_NAME_TYPE + os.fsencode(re.sub(r"[0-9]+", lambda match: match[0].zfill(20), name))
 
 
 def _list_directory(directory: Path, excluded: Path) -> Iterator[Path]:
-    _check_table_log(directory)
+    _check_table_log(directory, directory)
     for path in sorted(directory.iterdir()):
         if IGNORED_NAME.fullmatch(path.name):
             continue
@@ -62,25 +79,17 @@ def _list_directory(directory: Path, excluded: Path) -> Iterator[Path]:
             yield from _list_directory(path, excluded)
 
 
-def _check_table_log(directory: Path) -> None:
-    """Raise ConfigurationError for a Delta or Hudi table, or one of its partitions."""
-    table = directory.resolve()
-    while _PARTITION.fullmatch(table.name) and not _has_table_log(table):
-        table = table.parent
-    if _has_table_log(table):
-        raise ConfigurationError(
-            f"source {directory} is in a Delta or Hudi table, whose files include deleted and "
-            "uncommitted rows; export the table's current rows as plain Parquet or CSV files"
-        )
-
-
-def _has_table_log(directory: Path) -> bool:
-    return any(os.path.isdir(directory / name) for name in _TABLE_LOG_NAMES)
-
-
-def get_source_format(path: Path, options: ReadOptions) -> SourceFormat | None:
-    suffix = Path(path.name.lower().removesuffix(".gz")).suffix
-    return options.source_format or SUFFIX_FORMATS.get(suffix)
+def _check_table_log(directory: Path, source: Path) -> None:
+    """Raise ConfigurationError if `directory` is, or holds data of, a table that has a log."""
+    if source.is_file() and SUFFIX_FORMATS.get(source.suffix) != SourceFormat.PARQUET:
+        return
+    for table in (directory.resolve(), *directory.resolve().parents):
+        if any(any(table.glob(pattern)) for pattern in _TABLE_LOG_PATTERNS):
+            raise ConfigurationError(
+                f"source {source} is in an Iceberg, Paimon, Delta or Hudi table, whose files "
+                "include deleted and uncommitted rows; export the table's current rows as plain "
+                "Parquet or CSV files, outside its directory"
+            )
 
 
 def open_source_file(path: Path) -> IO[bytes]:
@@ -92,24 +101,22 @@ def open_source_file(path: Path) -> IO[bytes]:
         raise SourceFileError(f"cannot open: {error.strerror}") from None
 
 
-def read_source(path: Path, file: IO[bytes], options: ReadOptions) -> Iterator[Row]:
+def read_source(path: Path, file: IO[bytes], sources: RunSources) -> Iterator[JsonRow]:
     """Read `file`, which was opened from `path`."""
-    name = path.name.lower()
-    source_format = get_source_format(path, options)
+    name, options = path.name.lower(), sources.options
+    suffix = Path(name.removesuffix(".gz")).suffix
+    source_format = options.source_format or SUFFIX_FORMATS.get(suffix)
     if source_format is None:
         raise SourceFileError(
             f"the suffix is not one of {', '.join(SUFFIX_FORMATS)}; name the format with --format"
         )
-    options.fhir_patients.start_file(path)
     matches = filter(None, map(_PARTITION.fullmatch, path.parent.parts))
-    options = replace(
-        options, partition_values={unquote(match[1]): unquote(match[2]) for match in matches}
-    )
+    partitions = {unquote(match[1]): unquote(match[2]) for match in matches}
     stream = cast(IO[bytes], gzip.GzipFile(fileobj=file)) if name.endswith(".gz") else file
     try:
         if source_format != SourceFormat.PARQUET:
             check_encoding(stream, options.encoding)
-        yield from get_reader(source_format)(stream, options)
+        yield from get_reader(source_format)(stream, SourceFile(sources, options, partitions))
     # The messages of these exceptions can quote the file, so they are replaced.
     except (gzip.BadGzipFile, EOFError, zlib.error):
         raise SourceFileError("the gzip data is truncated or corrupt") from None
@@ -133,7 +140,7 @@ def check_encoding(stream: IO[bytes], encoding: str) -> None:
     stream.seek(0)
 
 
-def get_reader(source_format: SourceFormat) -> Callable[[IO[bytes], ReadOptions], Iterator[Row]]:
+def get_reader(source_format: SourceFormat) -> Callable[[IO[bytes], SourceFile], Iterator[JsonRow]]:
     match source_format:
         case SourceFormat.JSONL:
             return read_json_lines
@@ -145,6 +152,6 @@ def get_reader(source_format: SourceFormat) -> Callable[[IO[bytes], ReadOptions]
             return read_text_file
         case SourceFormat.PARQUET:
             # Importing pyarrow costs time and memory that the other formats do not need.
-            from parallax_walk.notes.formats.parquet import read_parquet
+            from parallax_walk.notes.readers.parquet import read_parquet
 
             return read_parquet

@@ -4,14 +4,14 @@ import base64
 import re
 
 from parallax_walk.model.chat import normalize_line_endings
-from parallax_walk.notes.formats.rows import (
+from parallax_walk.notes.note import Conversation, encode_note, get_note_text
+from parallax_walk.notes.readers.rows import (
     EXPORTER_MARKERS,
     MAX_NOTE_CHARACTERS,
     BadRow,
     SourceNote,
     is_missing,
 )
-from parallax_walk.notes.note import Conversation, encode_note, get_note_text
 
 _MARKUP_PREFIXES = {"{\\rtf": "RTF", "%PDF-": "PDF", "<?xml": "XML"}
 _HTML_TAG = re.compile(
@@ -23,15 +23,52 @@ _XML_START = re.compile(r"<(?:!--|[A-Za-z_][\w.:-]{0,100}[\s/>])")
 _XML_END = re.compile(r"""</[A-Za-z_][\w.:-]{0,100}>|["'] ?/>|\sxmlns[:=]""")
 _BASE64 = re.compile(r"(?:data:[\w/;=+.-]{0,100},)?([A-Za-z0-9+/]{14}[A-Za-z0-9+/\n]*+={0,2})")
 _MIN_BINARY_BASE64_LENGTH = 64
+_MISREAD_UTF8 = "UTF-8 that was decoded as Latin-1"
 # The start of a list of messages, in JSON or in the Python notation that pandas writes.
 _MESSAGE_LIST = re.compile(r"""\[\s*\{\s*["'](?:role|content)["']\s*:""")
 _MESSAGE_ROLE = re.compile(r"""["']role["']\s*:\s*["'](?:system|user|assistant)["']""")
+# What an exporting system leaves in a text, after a character that a fast search finds first.
+_RESIDUES = {
+    "\\": {
+        "backslash escapes such as \\n": re.compile(
+            r"\\(?:[nrt](?![a-z\\])|n\\[nr]|r\\n|u[0-9a-fA-F]{4})"
+        ),
+        "HL7 escapes such as \\.br\\": re.compile(r"\\(?:\.br|\.sp|[EFRST]|X(?:[0-9A-F]{2})+)\\"),
+        "RTF control words such as \\par": re.compile(r"\\(?:pard?\b|fs\d|rtf1|'[0-9a-f]{2})"),
+    },
+    "&": {
+        "HTML entities such as &amp;": re.compile(
+            r"&(?:[a-zA-Z][a-z]{1,6}|#\d{2,6}|#x[0-9a-fA-F]{1,5});"
+        )
+    },
+    "<": {
+        "HTML tags": _HTML_TAG,
+        "XML tags": re.compile(r"<!\[CDATA\[|</(?:content|paragraph|text)>"),
+    },
+    "_": {"spreadsheet escapes such as _x000D_": re.compile(r"_x00[0-9A-Fa-f]{2}_")},
+    "=": {"quoted-printable escapes such as =0D": re.compile(r"=0[AD]=0[AD]|=[CE][0-9A-F]=[89AB]")},
+    "\xc3": {_MISREAD_UTF8: re.compile("\xc3[\x80-\xbf]")},
+    "\xc2": {_MISREAD_UTF8: re.compile("\xc2[\xa0-\xbf]")},
+    "\xe2": {_MISREAD_UTF8: re.compile("\xe2[\u20ac\x80]")},
+    "\ufffd": {"the replacement character U+FFFD": re.compile("\ufffd")},
+}
+
+
+def list_residues(text: str) -> set[str]:
+    """Describe each kind of escape or markup in `text`, which is stored as it is."""
+    return {
+        description
+        for character, patterns in _RESIDUES.items()
+        if character in text
+        for description, pattern in patterns.items()
+        if pattern.search(text)
+    }
 
 
 def clean_note(row: SourceNote, allows_markup: bool) -> bytes | BadRow:
     """Return the stored form, which does not depend on the source's line endings or padding."""
     note = row.note
-    text = get_note_text(note)
+    text = note if isinstance(note, str) else get_note_text(note)
     if len(text) > MAX_NOTE_CHARACTERS:
         return BadRow(row.position, f"note is longer than {MAX_NOTE_CHARACTERS} characters")
     if "\0" in text:

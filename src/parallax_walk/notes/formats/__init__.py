@@ -1,1 +1,0 @@
-"""Readers for the source formats of `parallax data prepare`."""

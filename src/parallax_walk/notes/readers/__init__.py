@@ -1,0 +1,1 @@
+"""Readers turn source files into changes and links. They never see the store."""

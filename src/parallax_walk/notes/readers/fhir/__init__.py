@@ -1,0 +1,1 @@
+"""FHIR DocumentReference and Patient resources of one server. No URL is ever fetched."""
