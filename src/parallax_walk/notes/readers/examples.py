@@ -30,6 +30,17 @@ def read_example(prompt: object, completion: object, messages: object) -> Superv
     return PromptCompletion(prompt_messages, *_read_answers(completion))
 
 
+def concatenate_text_parts(value: Any) -> Any:
+    """Return the valid messages in `value` with no line break between their parts."""
+    items = json.loads(value, strict=False) if isinstance(value, str) else value
+    return [
+        item | {"content": "".join(part["text"] for part in item["content"])}
+        if isinstance(item["content"], list)
+        else item
+        for item in items
+    ]
+
+
 def _read_answers(value: object) -> tuple[tuple[ChatMessage, ...], tuple[int, ...]]:
     """Return the messages, and the indices of the answers with a weight of 0."""
     # A cell of a delimited file holds the messages as JSON.

@@ -139,11 +139,11 @@ class RecordParser:
         yield row
 
     def _find_layout(self, names: tuple[str, ...]) -> Layout | None:
-        """Return None for an object that has neither a note nor the identifier of one."""
+        """Return None for an object that has no note, no note identifier and no status."""
         source = self._source
         if has_note_column(names, source.contract):
             return find_layout(names, source)
-        if "note_id" not in find_role_indices(names, source):
+        if not find_role_indices(names, source).keys() & {"note_id", "status"}:
             return None
         try:
             return find_layout(names, source)

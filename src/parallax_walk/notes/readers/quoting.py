@@ -35,9 +35,13 @@ class QuotingCheck:
                 raise _create_error(self._first_ambiguous_position)
             return
         separator, min_separator_count = self._separator, self._column_count - 1
-        candidates = [line for line in lines[1:] if line.count(separator) >= min_separator_count]
-        row_count = self._count_rows(fields, candidates) if candidates else 0
-        if row_count == 0 or 2 * row_count < sum(not line.isspace() for line in lines[1:]):
+        later_lines, row_count = lines[1:], 0
+        line_count = len(later_lines) - sum(map(str.isspace, later_lines))
+        # Most notes have too few separators for half of their lines to be rows.
+        if 2 * "".join(later_lines).count(separator) >= min_separator_count * line_count:
+            rows = [line for line in later_lines if line.count(separator) >= min_separator_count]
+            row_count = self._count_rows(fields, rows) if rows else 0
+        if row_count == 0 or 2 * row_count < line_count:
             self._clear_count += 1
             return
         if row_count >= _MIN_CONCLUSIVE_ROW_COUNT:

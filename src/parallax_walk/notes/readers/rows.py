@@ -51,6 +51,8 @@ class SourceNote(msgspec.Struct, gc=False):
     action: Action | None = Action.UPSERT
     interval: Interval = NO_INTERVAL
     line_number: int | None = None
+    # The form of `note` under whose digest release 0.4.0 stored or withdrew it.
+    earlier_note: Note | None = None
 
     @property
     def is_deletion(self) -> bool:

@@ -11,7 +11,7 @@ from typing import IO
 from parallax_walk.notes.changes import Action, Change, ImportRefusedError, Link
 from parallax_walk.notes.contract import Contract, Order, SourceKind
 from parallax_walk.notes.identifiers import add_prefix
-from parallax_walk.notes.note import get_note_text
+from parallax_walk.notes.note import encode_note, get_note_text
 from parallax_walk.notes.readers.cleaning import clean_note, find_example_problem, list_residues
 from parallax_walk.notes.readers.fhir.staging import FhirStage
 from parallax_walk.notes.readers.files import find_source_files, open_source_file, read_source
@@ -247,9 +247,12 @@ class SourceReader:
         key, (first, last) = row.note_id, row.interval
         if key and (prefix := self._sources.contracts[row.source].key_prefix):
             key = add_prefix(prefix, key)
-        return Change(
+        change = Change(
             row.source, action, key, row.patient_id, text, first, last, file, row.position
         )
+        if text and row.earlier_note:
+            change.earlier_text = encode_note(row.earlier_note)
+        return change
 
     def _count_note(self, file: str, row: SourceNote) -> None:
         report, text = self.report, row.note

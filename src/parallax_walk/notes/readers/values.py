@@ -9,9 +9,13 @@ from uuid import UUID
 from parallax_walk.notes.changes import TIME_TYPE, Action
 from parallax_walk.notes.contract import Status, fold_name
 from parallax_walk.notes.identifiers import Identifier, decode_identifier
-from parallax_walk.notes.note import Note
+from parallax_walk.notes.note import Conversation, Note
 from parallax_walk.notes.readers.columns import Layout
-from parallax_walk.notes.readers.examples import UnknownFieldError, read_example
+from parallax_walk.notes.readers.examples import (
+    UnknownFieldError,
+    concatenate_text_parts,
+    read_example,
+)
 from parallax_walk.notes.readers.rows import (
     NO_INTERVAL,
     NULL_MARKERS,
@@ -48,9 +52,11 @@ def read_values(
     if columns.get("status") and not source.options.is_removal:
         status = None if layout.status is None else values[layout.status]
         row.action = read_action(position, status, source)
-        if row.action is None:
+        if row.action is None and layout.line is None:
             return row
     problem = _read_cells(row, values, layout, source)
+    if row.action is None:
+        return row
     if problem and row.note_id and columns.get("line"):
         return problem._replace(incomplete_note_ids=(row.note_id,))
     return problem or row
@@ -60,8 +66,11 @@ def _read_cells(
     row: SourceNote, values: Sequence[Any], layout: Layout, source: Source
 ) -> BadRow | None:
     position = row.position
+    if layout.line is not None and row.note_id:
+        match = _LINE_NUMBER.fullmatch(read_identifier(values[layout.line]) or "")
+        row.line_number = int(match[1]) if match else None
     try:
-        row.note = _read_note(position, values, layout)
+        row.note = _read_note(row, values, layout)
     except ValueError as error:
         # Its identifier suffices to delete a note.
         if not (row.is_deletion and row.note_id):
@@ -81,16 +90,14 @@ def _read_cells(
                 "pass its format, as in --version-format '%m/%d/%Y %H:%M'"
             )
             return BadRow(position, reason, is_uncertain=True)
-    if layout.line is not None and isinstance(row.note, str) and not row.is_deletion:
-        match = _LINE_NUMBER.fullmatch(read_identifier(values[layout.line]) or "")
-        if match and row.note_id:
-            row.line_number = int(match[1])
-        elif row.note or values[layout.line] is not None:
-            reason = (
-                "no line number or no note identifier; pass --note-id-column NAME, or "
-                "--line-column '' if each row is a note"
-            )
-            return BadRow(position, reason, is_uncertain=True)
+    if layout.line is None or row.is_deletion or not isinstance(row.note, str):
+        row.line_number = None
+    elif row.line_number is None and (row.note or values[layout.line] is not None):
+        reason = (
+            "no line number or no note identifier; pass --note-id-column NAME, or "
+            "--line-column '' if each row is a note"
+        )
+        return BadRow(position, reason, is_uncertain=True)
     return None
 
 
@@ -148,7 +155,7 @@ def read_identifier(value: object) -> str | None:
     return None if is_missing(identifier) else identifier
 
 
-def _read_note(position: str, values: Sequence[Any], layout: Layout) -> Note:
+def _read_note(row: SourceNote, values: Sequence[Any], layout: Layout) -> Note:
     text = _get_value(values, layout.text)
     if layout.prompt is None and layout.completion is None and layout.messages is None:
         return text if isinstance(text, str) else _read_text(text)
@@ -160,7 +167,7 @@ def _read_note(position: str, values: Sequence[Any], layout: Layout) -> Note:
         raise SourceFileError(
             "a row has more than one of a text, a prompt or completion, and messages; select "
             "with --prompt-column and --completion-column, --messages-column or --text-column",
-            position,
+            row.position,
         )
     if messages is None and not has_pair:
         return _read_text(text)
@@ -171,7 +178,11 @@ def _read_note(position: str, values: Sequence[Any], layout: Layout) -> Note:
                 "the input and the prompt are not both strings; pass --input-column '' to omit it"
             )
         prompt = prompt_input if prompt is None else f"{prompt}\n\n{prompt_input}"
-    return read_example(prompt, completion, messages)
+    note = read_example(prompt, completion, messages)
+    if isinstance(note, Conversation) or isinstance(note.prompt, tuple):
+        fields = (item and concatenate_text_parts(item) for item in (prompt, completion, messages))
+        row.earlier_note = None if (other := read_example(*fields)) == note else other
+    return note
 
 
 def _check_example_fields(values: Sequence[Any], layout: Layout) -> None:

@@ -43,7 +43,9 @@ def parse_version(text: str, version_format: str | None = None) -> Interval:
         _check_hour_format(text, version_format, time)
         if "%Z" in version_format and not time.tzinfo:
             time = time.replace(tzinfo=_read_zone(text, version_format))
-        return encode_interval(*_get_bounds(text, time, _DIRECTIVE.findall(version_format)))
+        names = _DIRECTIVE.findall(version_format)
+        resolution_us = min(_RESOLUTIONS_US.get(name, _DAY_US) for name in names)
+        return encode_interval(*_get_bounds(text, time, resolution_us))
     is_dotted = version_format == DOTTED_FORMAT
     if not (_DOTTED_NUMBER if is_dotted else _NUMBER).fullmatch(text):
         return encode_interval(*parse_iso_time(text))
@@ -60,18 +62,19 @@ def parse_iso_time(text: str) -> tuple[int, int]:
     # `fromisoformat` would take the ninth digit of 20270105201000-0500 for a separator.
     if text[:9].isdigit() or not (match := _ISO_TIME.match(text)):
         raise ValueError("the text is no ISO 8601 time")
-    return _get_bounds(text, datetime.fromisoformat(text), [match.lastgroup or "d"])
+    resolution_us = _RESOLUTIONS_US.get(match.lastgroup or "", _DAY_US)
+    return _get_bounds(text, datetime.fromisoformat(text), resolution_us)
 
 
 def encode_interval(first_us: int, last_us: int) -> Interval:
     return encode_time_version(first_us), encode_time_version(last_us, MAX_SEQUENCE_NUMBER)
 
 
-def _get_bounds(text: str, time: datetime, directives: list[str]) -> tuple[int, int]:
+def _get_bounds(text: str, time: datetime, resolution_us: int) -> tuple[int, int]:
     first_us = ((time if time.tzinfo else time.replace(tzinfo=UTC)) - _EPOCH) // _MICROSECOND
-    if "f" in directives and (first_us % 1000 or _MICROSECONDS.search(text)):
+    if resolution_us == _RESOLUTIONS_US["f"] and (first_us % 1000 or _MICROSECONDS.search(text)):
         return first_us, first_us
-    return first_us, first_us + min(_RESOLUTIONS_US.get(name, _DAY_US) for name in directives) - 1
+    return first_us, first_us + resolution_us - 1
 
 
 def _check_hour_format(text: str, time_format: str, time: datetime) -> None:

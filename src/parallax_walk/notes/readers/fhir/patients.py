@@ -70,5 +70,7 @@ def list_old_numbers(patient: Patient, system: str | None) -> list[Identifier]:
 
 def get_subject_form(patient: Patient) -> str:
     """Without `--patient-system`, values of different forms may be equal by chance."""
-    systems = sorted(item.system or "" for item in list_identifiers(patient, None))
-    return "id" if patient.id else f"identifier {systems[-1]}".strip()
+    if patient.id:
+        return "id"
+    system = max(item.system or "" for item in list_identifiers(patient, None))
+    return f"identifier {system}".strip()

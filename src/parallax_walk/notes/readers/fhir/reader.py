@@ -33,6 +33,7 @@ from parallax_walk.notes.readers.versions import MAX_SEQUENCE_NUMBER, parse_iso_
 
 FhirRow = SourceNote | BadRow | PatientVersion | PendingNote
 MAX_BUNDLE_DEPTH = 4
+_LAST_TIME = encode_time_version(2**63 - 1)
 _FINAL_STATUSES = (None, "final", "amended", "corrected", "appended")
 _DRAFT_STATUSES = ("preliminary", "partial", "registered")
 # The HL7 confidentiality codes unrestricted, low, moderate and normal.
@@ -220,8 +221,8 @@ class FhirReader:
         self._contract.columns["note_id"] = "id"
         if not (self._source.match_property("key", form) or self._contract.has_unique_ids):
             raise SourceFileError(
-                "this source names documents by id and by identifier, or by identifiers of two "
-                f"systems; {_KEY_REMEDY}",
+                "the documents of this source do not all have an id, or all an identifier of one "
+                f"system; {_KEY_REMEDY}",
                 position,
             )
 
@@ -238,6 +239,7 @@ class FhirReader:
         if identifier and identifier.value:
             self._check_key_form(position, f"identifier {identifier.system or ''}".strip())
             return identifier.value
+        self._source.match_property("key", "none")
         return None
 
     def _read_document(
@@ -290,6 +292,8 @@ class FhirReader:
         )
 
     def _read_replacements(self, row: SourceNote, document: DocumentReference) -> Iterator[FhirRow]:
+        # Only a revocation ends a replacement, so a later version of the target is a conflict.
+        interval = (row.interval[0], row.interval[1] and _LAST_TIME)
         for target in (item.target for item in document.relates_to if item.is_replacement):
             url, identifier = target.reference or "", target.identifier
             # A document without an id is stored under its identifier.
@@ -298,12 +302,12 @@ class FhirReader:
                 self._check_key_form(row.position, f"identifier {identifier.system or ''}".strip())
                 if identifier.value != row.note_id:
                     yield msgspec.structs.replace(
-                        row, note_id=identifier.value, action=Action.DELETE
+                        row, note_id=identifier.value, action=Action.DELETE, interval=interval
                     )
                 if not (self._contract.has_unique_ids and _DOCUMENT_URL.fullmatch(url)):
                     continue
             if f"DocumentReference/{document.id}/" not in f"{url}/":
-                yield self._delete_url(row.position, url, row.interval)
+                yield self._delete_url(row.position, url, interval)
 
     def _apply_restrictions(
         self, action: Action, resource: Resource, parts: Sequence[Content | Entry]
