@@ -5,8 +5,10 @@ from pathlib import Path
 
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.notes.patients import MIN_HELD_OUT_UNIT_COUNT
+from parallax_walk.notes.merge.splits import MIN_HELD_OUT_UNIT_COUNT
 from parallax_walk.notes.store import NoteStore
+from parallax_walk.notes.withdrawals import restores
+from parallax_walk.notes.withdrawals.site_files import get_withdrawals_path
 
 
 def find_notes_problem(config: NotesConfig, notes: NoteDataset) -> tuple[str, str] | None:
@@ -15,6 +17,14 @@ def find_notes_problem(config: NotesConfig, notes: NoteDataset) -> tuple[str, st
         return None
     with contextlib.closing(NoteStore(Path(config.directory))) as store:
         unerased_count = store.count_unerased_notes()
+        suspended_count = store.count_suspended_notes()
+        if restores.is_restore_unconfirmed(store, get_withdrawals_path(config)):
+            return restores.RESTORE_PROBLEM, restores.RESTORE_REMEDY
+    if suspended_count:
+        return (
+            f"{suspended_count:,} notes are withheld, because their patient may be a removed one",
+            "repeat the `parallax data remove` with --moved-notes, or run `parallax data link`",
+        )
     if unerased_count:
         return (
             f"the text of {unerased_count:,} removed notes is still in the directory",

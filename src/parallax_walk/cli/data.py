@@ -8,13 +8,15 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Annotated, Any
 
+import msgspec
 import typer
 
-from parallax_walk.cli import data_options as options
 from parallax_walk.cli.api_options import JsonOption
+from parallax_walk.cli.data_options import add_read_options
 from parallax_walk.cli.data_report import (
     format_import,
     format_problems,
+    format_sources,
     format_store_counts,
     read_store_counts,
 )
@@ -22,12 +24,17 @@ from parallax_walk.cli.repeated_options import SingleValueCommand
 from parallax_walk.config.loading import read_text_file
 from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
-from parallax_walk.notes.formats.columns import is_patient_column
-from parallax_walk.notes.formats.rows import ReadOptions
-from parallax_walk.notes.identifiers import add_prefix
+from parallax_walk.notes.merge.options import Conflicts, DeletedNotes, MergeOptions, SamePatient
+from parallax_walk.notes.migrations.binary_identifiers import EarlierIdType
 from parallax_walk.notes.prepare import StoreOptions, prepare_notes
-from parallax_walk.notes.reading import MAX_LISTED_PROBLEM_COUNT, SourceReader
-from parallax_walk.notes.removal import erase_directory, remove_notes
+from parallax_walk.notes.readers.columns import is_patient_column
+from parallax_walk.notes.readers.options import ReadOptions
+from parallax_walk.notes.readers.report import MAX_LISTED_PROBLEM_COUNT
+from parallax_walk.notes.readers.run import SourceReader
+from parallax_walk.notes.removal import RemovalOptions, link_patients, remove_notes
+from parallax_walk.notes.store.database import NOTES_FORMAT_VERSION, NotesDatabase
+from parallax_walk.notes.store.sources import MovedNotes, read_sources
+from parallax_walk.notes.withdrawals import restores
 
 # Of an import that is committed, and that `data erase` must finish.
 INCOMPLETE_EXIT_STATUS = 3
@@ -41,7 +48,20 @@ ConfigFile = Annotated[
 ]
 
 
+def _create_answer(name: str, description: str, **settings: Any) -> Any:
+    return typer.Option(name, help=description, rich_help_panel="Answers", **settings)
+
+
+EarlierIdTypeOption = Annotated[
+    EarlierIdType | None,
+    _create_answer(
+        "--earlier-id-type", "The type of the identifiers' column before release 0.5.0."
+    ),
+]
+
+
 @data_app.command("prepare")
+@add_read_options()
 def prepare_data(
     sources: Annotated[
         list[Path],
@@ -53,49 +73,38 @@ def prepare_data(
     output_directory: Annotated[
         Path, typer.Option("--output", "-o", help="The notes directory named in node.toml.")
     ],
-    text_column: options.TextColumn = None,
-    prompt_column: options.PromptColumn = None,
-    completion_column: options.CompletionColumn = None,
-    messages_column: options.MessagesColumn = None,
-    patient_column: options.PatientColumn = None,
-    note_id_column: options.NoteIdColumn = None,
-    line_column: options.LineColumn = None,
-    note_id_prefix: options.NoteIdPrefix = "",
-    patient_system: options.PatientSystem = None,
-    source_format: options.Format = None,
-    separator: options.Separator = None,
-    quoting: options.QuotingOption = None,
-    header_line: options.HeaderLine = None,
-    encoding: options.Encoding = ReadOptions.encoding,
-    skips_bad_rows: options.SkipsBadRows = False,
-    status_column: options.StatusColumn = None,
-    current_statuses: options.CurrentStatuses = None,
-    retracted_statuses: options.RetractedStatuses = None,
-    draft_statuses: options.DraftStatuses = None,
-    version_column: options.VersionColumn = None,
-    version_format: options.VersionFormat = None,
-    ignores_other_columns: options.IgnoresOtherColumns = False,
-    server_aliases: options.ServerAliases = None,
-    trusts_note_ids: options.TrustsNoteIds = False,
-    retracts_any_copy: options.RetractsAnyCopy = False,
-    allows_prefix_change: options.AllowsPrefixChange = False,
-    allows_omitted_status: options.AllowsOmittedStatus = False,
-    same_text: options.SameTextOption = None,
-    moved_notes: options.MovedNotes = None,
-    deleted_notes: options.DeletedNotesOption = None,
-    double_entries: options.DoubleEntries = None,
-    binary_ids: options.BinaryIdsOption = None,
-    earlier_id_type: options.EarlierIdTypeOption = None,
-    has_complete_notes: options.HasCompleteNotes = False,
-    ignores_versions: options.IgnoresVersions = False,
-    replaces_answers: options.ReplacesAnswers = False,
-    allows_markup: Annotated[
-        bool, typer.Option("--allow-markup", help="Store HTML, RTF and base64 as they are.")
+    read_options: ReadOptions,
+    is_snapshot: Annotated[
+        bool, typer.Option("--snapshot", help="Erase the source's notes that these files lack.")
     ] = False,
-    allowed_security_labels: Annotated[
-        list[str] | None,
-        typer.Option("--allow-security-label", help="Import FHIR documents with this label code."),
+    trusts_note_ids: Annotated[
+        bool, _create_answer("--trust-note-ids", "An identifier always names the same note.")
+    ] = False,
+    moved_notes: Annotated[
+        MovedNotes | None,
+        _create_answer(
+            "--moved-notes",
+            "Whether notes moved between the numbers of one patient. The first two values answer "
+            "this run's questions; the others are remembered for the source.",
+        ),
     ] = None,
+    same_text: Annotated[
+        SamePatient | None,
+        _create_answer("--same-text", "Whether two numbers with the same texts are one patient."),
+    ] = None,
+    deleted_notes: Annotated[
+        DeletedNotes | None,
+        _create_answer("--deleted-notes", "Decides deletions whose order is not known."),
+    ] = None,
+    conflicts: Annotated[
+        Conflicts | None,
+        _create_answer("--conflicts", "Decides rows that may be older than their stored note."),
+    ] = None,
+    max_erased_count: Annotated[
+        int,
+        _create_answer("--allow-erasing", "The run may erase or shorten this many notes.", min=0),
+    ] = 0,
+    earlier_id_type: EarlierIdTypeOption = None,
     held_out_fraction: Annotated[
         float, typer.Option(help="Share of the new units that is kept for evaluation.")
     ] = DEFAULT_HELD_OUT_FRACTION,
@@ -114,15 +123,19 @@ def prepare_data(
         bool,
         typer.Option("--restore-withdrawn", help="Undo the removal or retraction of these notes."),
     ] = False,
-    sequence_length: Annotated[
-        int, typer.Option(min=1, help="training.sequence_length, for the report on long notes.")
-    ] = ReadOptions.sequence_length,
     config_file: ConfigFile = None,
     as_json: JsonOption = False,
 ) -> None:
     """Add, amend and retract notes, all or none. Safe to repeat, and while the node runs."""
-    read_options = options.create_read_options(
-        locals() | {"allowed_security_labels": tuple(allowed_security_labels or ())}
+    merge_options = MergeOptions(
+        is_snapshot=is_snapshot,
+        restores_withdrawn=restores_withdrawn,
+        trusts_note_ids=trusts_note_ids,
+        moved_notes=moved_notes,
+        same_text=same_text,
+        deleted_notes=deleted_notes,
+        conflicts=conflicts,
+        max_erased_count=max_erased_count,
     )
     from rich.console import Console
     from rich.progress import Progress
@@ -137,15 +150,15 @@ def prepare_data(
                 held_out_fraction,
                 previous_directory,
                 not has_no_previous,
-                restores_withdrawn,
                 config_file,
-                ignores_versions,
+                earlier_id_type,
+                merge_options,
             ),
             lambda completed, total: progress.update(task, completed=completed, total=total),
         )
     lines = list(format_problems(report.reading))
     if report.is_committed:
-        lines += format_import(report.reading, report.counts, sequence_length)
+        lines += format_import(report.reading, report.counts, read_options.sequence_length)
     fields = asdict(report.reading) | asdict(report.counts)
     error_status = INCOMPLETE_EXIT_STATUS if report.is_committed else 1
     try:
@@ -163,8 +176,10 @@ def prepare_data(
 
 
 @data_app.command("remove", cls=SingleValueCommand)
+@add_read_options(is_removal=True)
 def remove_data(
     directory: NotesDirectory,
+    read_options: ReadOptions,
     patient_ids: Annotated[
         list[str] | None, typer.Option("--patient", help="Remove every note of this patient.")
     ] = None,
@@ -179,31 +194,17 @@ def remove_data(
         list[Path] | None,
         typer.Option("--notes", help="Remove the notes in this source, read as by `prepare`."),
     ] = None,
-    text_column: options.TextColumn = None,
-    prompt_column: options.PromptColumn = None,
-    completion_column: options.CompletionColumn = None,
-    messages_column: options.MessagesColumn = None,
-    patient_column: options.PatientColumn = None,
-    note_id_column: options.NoteIdColumn = None,
-    line_column: options.LineColumn = None,
-    note_id_prefix: options.NoteIdPrefix = "",
-    patient_system: options.PatientSystem = None,
-    source_format: options.Format = None,
-    separator: options.Separator = None,
-    quoting: options.QuotingOption = None,
-    header_line: options.HeaderLine = None,
-    encoding: options.Encoding = ReadOptions.encoding,
-    skips_bad_rows: options.SkipsBadRows = False,
-    moved_notes: options.MovedNotes = None,
-    binary_ids: options.BinaryIdsOption = None,
-    earlier_id_type: options.EarlierIdTypeOption = None,
+    moved_notes: Annotated[
+        SamePatient | None,
+        _create_answer(
+            "--moved-notes", "Who has the numbers that shared notes with these patients."
+        ),
+    ] = None,
+    earlier_id_type: EarlierIdTypeOption = None,
     config_file: ConfigFile = None,
     as_json: JsonOption = False,
 ) -> None:
     """Erase patients or notes, and exclude them from later imports. Safe while the node runs."""
-    read_options = options.create_read_options(
-        locals() | {"allows_markup": True, "ignores_other_columns": True, "is_removal": True}
-    )
     patient_ids, empty_file_errors = list(patient_ids or ()), []
     for path in patients_files or ():
         listed_ids, has_header = _read_patient_ids(path, read_options)
@@ -211,7 +212,8 @@ def remove_data(
         if not (listed_ids or has_header):
             empty_file_errors.append(
                 f"--patients-file {path} is empty, as after a failed export; "
-                f"a list without patients needs a header line, such as {patient_column or 'mrn'}"
+                "a list without patients needs a header line, such as "
+                + (read_options.patient_column or "mrn")
             )
     if not (patient_ids or note_ids or sources):
         if empty_file_errors:
@@ -219,10 +221,15 @@ def remove_data(
         if not patients_files:
             raise ConfigurationError("pass --patient, --patients-file, --note-id or --notes")
     reader = SourceReader(sources or (), directory, read_options)
-    records = reader.read_records() if sources else ()
-    note_ids = [add_prefix(note_id_prefix, note_id) for note_id in note_ids or ()]
+    options = RemovalOptions(
+        config_file,
+        moved_notes,
+        earlier_id_type,
+        read_options.note_id_prefix,
+        read_options.source_name,
+    )
     report = remove_notes(
-        directory, patient_ids, note_ids, records, config_file, read_options.answers
+        directory, patient_ids, note_ids or (), [reader] if sources else [], options
     )
     lines = [
         *format_problems(reader.report),
@@ -240,7 +247,7 @@ def remove_data(
             f"{len(report.unmatched):,} request(s) matched no stored note, and apply to later "
             f"imports only: {', '.join(report.unmatched[:MAX_LISTED_PROBLEM_COUNT])}"
         )
-    if reader.count_unread_rows() and not skips_bad_rows and error is None:
+    if reader.count_unread_rows() and not read_options.skips_bad_rows and error is None:
         error = (
             f"{reader.count_unread_rows():,} row(s) of --notes have neither a note identifier nor "
             "a usable text, and removed nothing; correct them, or pass --skip-bad-rows"
@@ -251,12 +258,43 @@ def remove_data(
     _print_result(directory, lines, fields, error, as_json)
 
 
+@data_app.command("link")
+def link_data(
+    directory: NotesDirectory,
+    patient_ids: Annotated[
+        tuple[str, str], typer.Argument(metavar="NUMBER NUMBER", help="Two record numbers.")
+    ],
+    is_different: Annotated[
+        bool, typer.Option("--different", help="They are two patients. This undoes a link.")
+    ] = False,
+    earlier_id_type: EarlierIdTypeOption = None,
+    config_file: ConfigFile = None,
+    as_json: JsonOption = False,
+) -> None:
+    """State that two record numbers are one patient. If one is removed, both are erased."""
+    options = RemovalOptions(config_file, earlier_id_type=earlier_id_type)
+    report = link_patients(directory, patient_ids, not is_different, options)
+    lines = [f"The numbers are {'two patients' if is_different else 'one patient'}."]
+    if report.removed_count:
+        lines.append(f"Removed, because they are withdrawn: {report.removed_count:,}.")
+    _print_result(directory, lines, {"removed_count": report.removed_count}, report.error, as_json)
+
+
 @data_app.command("erase")
 def erase_data(
-    directory: NotesDirectory, config_file: ConfigFile = None, as_json: JsonOption = False
+    directory: NotesDirectory,
+    confirms_restore: Annotated[
+        bool,
+        typer.Option("--confirm-restore", help="Every removal since the backup has been repeated."),
+    ] = False,
+    config_file: ConfigFile = None,
+    as_json: JsonOption = False,
 ) -> None:
     """Finish a removal that was interrupted, or that the node applied from the site's list."""
-    _print_result(directory, [], {}, erase_directory(directory, config_file), as_json)
+    options = RemovalOptions(config_file, confirms_restore=confirms_restore)
+    report = remove_notes(directory, options=options)
+    error = report.error or (restores.RESTORE_MESSAGE if report.is_restore_unconfirmed else None)
+    _print_result(directory, [], {}, error, as_json)
 
 
 @data_app.command("status")
@@ -266,10 +304,22 @@ def show_data_status(directory: NotesDirectory, as_json: JsonOption = False) -> 
     print(json.dumps(counts) if as_json else format_store_counts(counts))
 
 
+@data_app.command("sources")
+def show_sources(directory: NotesDirectory, as_json: JsonOption = False) -> None:
+    """Show the contract of each source, against which its exports are checked."""
+    with contextlib.closing(NotesDatabase(directory)) as database:
+        is_current = database.read_format_version() == NOTES_FORMAT_VERSION
+        sources = [
+            msgspec.to_builtins(source.contract) | msgspec.to_builtins(source.policy)
+            for source in (read_sources(database).values() if is_current else ())
+        ]
+    print(json.dumps({"sources": sources}) if as_json else format_sources(sources))
+
+
 def _read_patient_ids(path: Path, read_options: ReadOptions) -> tuple[list[str], bool]:
     """Return the identifiers in `path`, and whether it has a header line."""
     lines = [line.strip('" \t') for line in read_text_file(path).splitlines()]
-    has_header = bool(lines) and is_patient_column(lines[0], read_options)
+    has_header = bool(lines) and is_patient_column(lines[0], read_options.patient_column)
     return list(filter(None, lines[has_header:])), has_header
 
 

@@ -3,12 +3,13 @@
 import contextlib
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from parallax_walk.notes.corpus import SPLITS
-from parallax_walk.notes.insertion import InsertionCounts
-from parallax_walk.notes.reading import CHARACTERS_PER_TOKEN, ReadReport
+from parallax_walk.notes.merge.options import MergeCounts
+from parallax_walk.notes.readers.report import CHARACTERS_PER_TOKEN, ReadReport
 from parallax_walk.notes.store import NoteStore
-from parallax_walk.notes.writer import wait_for_first_import
+from parallax_walk.notes.store.writer import wait_for_first_import
 
 
 def read_store_counts(directory: Path) -> dict[str, int]:
@@ -18,6 +19,7 @@ def read_store_counts(directory: Path) -> dict[str, int]:
             **{f"{split}_note_count": store.count_notes(split) for split in SPLITS},
             **{f"{split}_unit_count": store.count_units(split) for split in SPLITS},
             "withheld_note_count": store.count_withheld_notes(),
+            "suspended_note_count": store.count_suspended_notes(),
             "unerased_note_count": store.count_unerased_notes(),
         }
 
@@ -29,10 +31,12 @@ def format_store_counts(counts: dict[str, int]) -> str:
     ).format(**counts)
     if counts["held_out_unit_count"] and not counts["training_unit_count"]:
         text += "\nEvery unit is held out, so this site cannot train until it has more notes."
-    if note_count := counts["withheld_note_count"]:
+    if note_count := counts["withheld_note_count"] - counts["suspended_note_count"]:
+        text += f"\nStored but unused, because their patient is in the other split: {note_count:,}."
+    if note_count := counts["suspended_note_count"]:
         text += (
-            "\nStored but unused, because their patient is in the other split "
-            f"or may be a removed one: {note_count:,}."
+            f"\nStored but unused, because their patient may be a removed one: {note_count:,}. "
+            "Repeat the removal with --moved-notes, or run `parallax data link`."
         )
     if note_count := counts["unerased_note_count"]:
         text += (
@@ -40,6 +44,20 @@ def format_store_counts(counts: dict[str, int]) -> str:
             "Run `parallax data erase`."
         )
     return text
+
+
+def format_sources(sources: list[dict[str, Any]]) -> str:
+    lines = []
+    for source in sources:
+        lines.append(source["name"])
+        for name, value in source.items():
+            if isinstance(value, dict):
+                value = [f"{key} = {item!r}" for key, item in value.items()]
+            if isinstance(value, list):
+                value = ", ".join(sorted(map(str, value)))
+            if name != "name" and value is not False:
+                lines.append(f"  {name.replace('_', ' ')}: {value}")
+    return "\n".join(lines) or "No source has been imported since the last upgrade."
 
 
 def format_problems(report: ReadReport) -> Iterator[str]:
@@ -50,17 +68,17 @@ def format_problems(report: ReadReport) -> Iterator[str]:
         yield f"The complete list is in {report.problems_file}."
 
 
-def format_import(
-    report: ReadReport, counts: InsertionCounts, sequence_length: int
-) -> Iterator[str]:
+def format_import(report: ReadReport, counts: MergeCounts, sequence_length: int) -> Iterator[str]:
     yield (
         f"Added: {counts.added_count:,}. Duplicates: {counts.duplicate_count:,}. "
         f"Bad rows: {report.bad_row_count:,}."
     )
     details = {
         "Amended": counts.amended_count,
+        "Amendments that truncate a note or halve its length": counts.shortened_count,
         "Rows that are retracted, superseded or restricted": report.retraction_count,
         "Stored notes that these rows removed": counts.retracted_count,
+        "Stored notes that the snapshot no longer has": counts.absent_count,
         "Drafts that were skipped": report.draft_count,
         "Skipped, because a later version or a retraction is stored": counts.outdated_count,
         "Stored notes that moved to another patient identifier": counts.moved_count,

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import WorkerError
-from parallax_walk.notes.database import DATABASE_NAME
-from parallax_walk.notes.withdrawal_list import find_local_lists, get_withdrawals_path
+from parallax_walk.notes.store.database import DATABASE_NAME
+from parallax_walk.notes.withdrawals.site_files import find_local_lists, get_withdrawals_path
 from parallax_walk.threads import THREAD_LIMIT_MESSAGE
 
 POLL_INTERVAL_S = 0.1

@@ -10,9 +10,10 @@ from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.corpus import Corpus, Split
 from parallax_walk.notes.note import Note
 from parallax_walk.notes.shuffle import permute_index
+from parallax_walk.notes.site_store import SiteNoteStore
 from parallax_walk.notes.store import NoteStore
 from parallax_walk.notes.synthetic import SyntheticCorpus
-from parallax_walk.notes.withdrawal_list import get_withdrawals_path
+from parallax_walk.notes.withdrawals.site_files import get_withdrawals_path
 
 
 class NoteDataset:
@@ -121,5 +122,5 @@ def open_notes(config: NotesConfig) -> NoteDataset:
     if config.synthetic is not None and config.directory is None:
         return NoteDataset(SyntheticCorpus(config.synthetic))
     if config.directory is not None and config.synthetic is None:
-        return NoteDataset(NoteStore(Path(config.directory), get_withdrawals_path(config)))
+        return NoteDataset(SiteNoteStore(Path(config.directory), get_withdrawals_path(config)))
     raise ConfigurationError("[notes] must set exactly one of `directory` and `synthetic`")

@@ -51,25 +51,21 @@ class DigestKey:
         self.decrypt_hashes = cipher.decryptor().update
 
     def digest_patient_id(self, patient_id: str) -> bytes:
-        return self.digest_identifiers(PATIENT_ID_KIND, [patient_id])
+        return self.encrypt_hashes(_hash_identifier(PATIENT_ID_KIND, patient_id))
 
     def digest_note_id(self, note_id: str) -> bytes:
-        return self.digest_identifiers(NOTE_ID_KIND, [note_id])
-
-    def digest_folded_note_id(self, note_id: str) -> bytes:
-        """Return the digest that format version 2 stored."""
-        return self.digest_hash(b"note " + normalize_identifier(note_id, True))
+        return self.encrypt_hashes(_hash_identifier(NOTE_ID_KIND, note_id))
 
     def digest_hash(self, value: bytes) -> bytes:
         return blake3(value, key=self.key).digest(DIGEST_BYTES)
 
     def digest_identifiers(self, kind: bytes, identifiers: Iterable[str]) -> bytes:
         """Return the concatenated digests. `kind` is PATIENT_ID_KIND or NOTE_ID_KIND."""
-        hashes = [
-            blake3(kind + normalize_identifier(identifier)).digest(DIGEST_BYTES)
-            for identifier in identifiers
-        ]
-        return self.encrypt_hashes(b"".join(hashes))
+        return self.encrypt_hashes(b"".join(_hash_identifier(kind, item) for item in identifiers))
+
+
+def _hash_identifier(kind: bytes, identifier: str) -> bytes:
+    return blake3(kind + normalize_identifier(identifier)).digest(DIGEST_BYTES)
 
 
 def load_digest_key(directory: Path, fingerprint: bytes) -> DigestKey:

@@ -6,24 +6,34 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.notes.answers import UncertainSourcesError
+from parallax_walk.notes.changes import ImportRefusedError
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
-from parallax_walk.notes.formats.rows import ReadOptions
-from parallax_walk.notes.initialization import open_tables
-from parallax_walk.notes.insertion import InsertionCounts, NoteImporter
-from parallax_walk.notes.reading import ReadReport, SourceReader
-from parallax_walk.notes.relocation import record_registry
-from parallax_walk.notes.removal import complete_removal
-from parallax_walk.notes.site_files import (
+from parallax_walk.notes.merge.options import MergeCounts, MergeOptions
+from parallax_walk.notes.merge.patients import Patients
+from parallax_walk.notes.merge.run import merge_run, update_sources
+from parallax_walk.notes.merge.splits import publish_notes
+from parallax_walk.notes.merge.staging import Stage
+from parallax_walk.notes.migrations.binary_identifiers import EarlierIdType
+from parallax_walk.notes.migrations.digests import EarlierDigests
+from parallax_walk.notes.readers.options import ReadOptions
+from parallax_walk.notes.readers.report import ReadReport
+from parallax_walk.notes.readers.run import SourceReader
+from parallax_walk.notes.site_store import complete_command, open_command
+from parallax_walk.notes.store.sources import list_contracts, read_sources
+from parallax_walk.notes.store.writer import (
+    StoreWriter,
+    create_database_file,
+    wait_for_first_import,
+)
+from parallax_walk.notes.withdrawals import restores
+from parallax_walk.notes.withdrawals.relocation import record_registry
+from parallax_walk.notes.withdrawals.site_files import (
     Site,
     check_previous_directory,
     find_previous_directories,
     find_site,
     has_notes_store,
 )
-from parallax_walk.notes.withdrawal_list import apply_list
-from parallax_walk.notes.withdrawals import Withdrawals
-from parallax_walk.notes.writer import StoreWriter, create_database_file, wait_for_first_import
 
 MAX_HELD_OUT_FRACTION = 0.5
 
@@ -35,9 +45,9 @@ class StoreOptions:
     held_out_fraction: float = DEFAULT_HELD_OUT_FRACTION
     previous_directory: Path | None = None
     finds_previous: bool = True
-    restores_withdrawn: bool = False
     config_file: Path | None = None
-    ignores_versions: bool = False
+    earlier_id_type: EarlierIdType | None = None
+    merge: MergeOptions = field(default_factory=MergeOptions)
 
 
 @dataclass
@@ -45,7 +55,7 @@ class PrepareReport:
     """Unless `is_committed`, the store is unchanged."""
 
     reading: ReadReport
-    counts: InsertionCounts = field(default_factory=InsertionCounts)
+    counts: MergeCounts = field(default_factory=MergeCounts)
     is_committed: bool = False
     error: str | None = None
 
@@ -66,34 +76,44 @@ def prepare_notes(
     wait_for_first_import(output_directory)
     has_store = has_notes_store(output_directory)
     reader = SourceReader(sources, output_directory, read_options, report_progress, has_store)
-    report, answers = PrepareReport(reader.report), read_options.answers
+    report = PrepareReport(reader.report)
     site = find_site(output_directory, options.config_file)
     previous_directory = _select_previous_directory(output_directory, site, options, reader.report)
     create_database_file(output_directory)
     with contextlib.closing(StoreWriter(output_directory)) as writer:
         try:
-            with writer.open_transaction(), contextlib.closing(reader.read_records()) as records:
-                withdrawals = Withdrawals(open_tables(writer, previous_directory))
-                apply_list(withdrawals, site.withdrawals_path)
-                answers.inherit_answers(writer.read_setting("answers", b"{}"))
-                report.counts = NoteImporter(
-                    withdrawals,
-                    answers,
-                    options.held_out_fraction,
-                    options.restores_withdrawn,
-                    options.ignores_versions,
-                    read_options.skips_bad_rows,
-                ).import_records(records)
-                last_unit_id = writer.read_integer("SELECT max(unit_id) FROM units")
-                writer.write_setting("answers", answers.encode_answers(last_unit_id))
+            with open_command(writer, site.withdrawals_path, previous_directory) as patients:
+                report.counts = _import_records(patients, reader, read_options, options)
                 record_registry(writer)
-                writer.record_command()
-        except UncertainSourcesError as error:
+        except ImportRefusedError as error:
             report.error = str(error)
+            writer.discard_log()
             return report
         report.is_committed = True
-        report.error = complete_removal(writer, site.withdrawals_path)
+        if restores.is_restore_unconfirmed(writer, site.withdrawals_path):
+            reader.report.notices.append(f"Warning: {restores.RESTORE_MESSAGE}.")
+        report.error = complete_command(writer, site.withdrawals_path)
     return report
+
+
+def _import_records(
+    patients: Patients, reader: SourceReader, read_options: ReadOptions, options: StoreOptions
+) -> MergeCounts:
+    all_sources = read_sources(patients.tables.writer)
+    earlier_digests = EarlierDigests(patients.withdrawals, options.earlier_id_type)
+    stage = Stage(patients, all_sources, options.held_out_fraction, earlier_digests)
+    with contextlib.closing(reader.read_records(list_contracts(all_sources))) as records:
+        stage.add_records(records)
+    if options.merge.is_snapshot and read_options.skips_bad_rows and reader.count_unread_rows():
+        raise ImportRefusedError(
+            None,
+            "nothing was changed, because --snapshot would erase the notes of the rows that "
+            "--skip-bad-rows leaves out; correct these rows, or omit one of the two options",
+        )
+    sources = update_sources(stage, reader.contracts, options.merge, read_options.replaces_answers)
+    counts = merge_run(stage, sources, options.merge, reader.report.notices)
+    counts.withheld_count = publish_notes(patients, options.held_out_fraction)
+    return counts
 
 
 def _select_previous_directory(

@@ -1,0 +1,1 @@
+"""Merges the changes of a run into the store, whatever their order."""

@@ -1,0 +1,105 @@
+"""Finds the notes whose changes a run may not apply, and orders heads by the run's answers."""
+
+from collections.abc import Callable, Set
+from enum import Enum
+
+from parallax_walk.notes.changes import Action
+from parallax_walk.notes.merge.components import Components
+from parallax_walk.notes.merge.options import Conflicts, DeletedNotes, MergeOptions
+from parallax_walk.notes.merge.rule import Changes, Head
+from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID
+
+_IDENTIFIER_REMEDY = (
+    "pass --trust-note-ids if it is the same note, --note-id-prefix NAME if this export numbers "
+    "its notes separately, or --note-id-column '' with --replace-answers if the column does not "
+    "identify a note"
+)
+# Returns one digest for all numbers of a patient.
+FindPatient = Callable[[bytes], bytes]
+
+
+class Conflict(Enum):
+    """The value is the cause and the remedy."""
+
+    REUSED_KEY = (
+        "a note with this identifier has another text, and another patient or none; "
+        + _IDENTIFIER_REMEDY
+    )
+    OTHER_SOURCE = f"another source has stored a note with this identifier; {_IDENTIFIER_REMEDY}"
+    OTHER_TYPE = f"an identifier names a plain note and a supervised example; {_IDENTIFIER_REMEDY}"
+    WITHIN_RUN = (
+        "this run has different texts or patients for one note identifier, and no version orders "
+        "them; pass --line-column if they are its parts, --version-column or --order file-name if "
+        "they are its versions, or --note-id-column '' if they are different notes. Otherwise "
+        "import only the latest"
+    )
+    WITH_STORED = (
+        "a stored note has another text or patient, and no version shows that this row is later. "
+        "It may be from an older export; pass --conflicts keep-stored or --conflicts use-new"
+    )
+    WITH_DELETION = (
+        "no version shows whether a note was deleted before or after this change; pass "
+        "--deleted-notes keep or --deleted-notes erase"
+    )
+    UNREADABLE = (
+        "a note with an earlier text has no usable text in this export; correct the export, erase "
+        "the note with `parallax data remove --note-id`, or keep the earlier text with "
+        "--skip-bad-rows"
+    )
+    RETRACTION_WITHOUT_KEY = (
+        "a retraction without an identifier has the text of a note that has one; export it with "
+        "that identifier, or erase the note with `parallax data remove --notes`"
+    )
+
+
+def find_key_conflict(changes: Changes, find_patient: FindPatient) -> Conflict | None:
+    """Check that the changes are of one note: equal texts and patients must connect them."""
+    new_changes = {change for change in changes.incoming if change not in changes.stored}
+    if not new_changes:
+        return None
+    versions = [head for head in (*changes.stored, *new_changes) if head.is_live]
+    if len({head.text_digest for head in versions}) > 1:
+        payloads = (*changes.history, *(head[:2] for head in versions))
+        graph = Components((find_patient(patient), text) for patient, text in payloads if patient)
+        known_texts = {text for _, text in changes.history}
+        unknown = (h for h in versions if h in changes.stored or h.text_digest not in known_texts)
+        if len({graph.find_root(head.text_digest) for head in unknown}) > 1:
+            return Conflict.REUSED_KEY
+    stored = [head for head in changes.stored if head.is_live]
+    source_ids = {head.source_id for head in stored}
+    for change in new_changes if stored else ():
+        if change.source_id in source_ids or change.action == Action.UNREADABLE:
+            continue
+        is_same_note = any(change.text_digest == head.text_digest for head in stored)
+        if source_ids == {EARLIER_SOURCE_ID} and change.patient:
+            is_same_note |= find_patient(change.patient) in {find_patient(h[0]) for h in stored}
+        if not is_same_note:
+            return Conflict.OTHER_SOURCE
+    return None
+
+
+def resolve_heads(
+    heads: Set[Head], changes: Changes, options: MergeOptions, find_patient: FindPatient
+) -> set[Head] | Conflict:
+    """Return the heads that remain under the run's answers, or the question that has none."""
+
+    def is_consistent(versions: Set[Head]) -> bool:
+        numbers = {find_patient(head.patient) for head in versions if head.patient}
+        return len({head.text_digest for head in versions}) < 2 and len(numbers) < 2
+
+    versions = {head for head in heads if head.is_live}
+    if deletions := {head for head in heads if head.is_deletion}:
+        if not versions or options.deleted_notes == DeletedNotes.ERASE:
+            return deletions
+        if options.deleted_notes is None:
+            return Conflict.WITH_DELETION
+    if is_consistent(versions):
+        return versions
+    stored = versions.intersection(changes.stored)
+    new = {head for head in versions if not (stored and is_consistent({head, *stored}))}
+    if not is_consistent(new := new.intersection(changes.incoming)):
+        if not stored or options.conflicts != Conflicts.KEEP_STORED:
+            return Conflict.WITHIN_RUN
+    elif new and options.conflicts is None:
+        return Conflict.WITH_STORED
+    return new if new and options.conflicts == Conflicts.USE_NEW else stored

@@ -1,0 +1,104 @@
+"""Finds the pairs of record numbers that share texts, or a note that the site's list names."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from parallax_walk.notes.digests import DIGEST_BYTES, KEY_BYTES, hash_text
+from parallax_walk.notes.merge.patients import Cause, Patients
+from parallax_walk.notes.note import list_equivalent_texts
+from parallax_walk.notes.withdrawals.entries import Entry, Kind
+
+# Enough rows to find a third patient, and so a template, beside several numbers of two.
+_MAX_HOLDER_COUNT = 16
+
+
+def format_prefix_test(column: str, prefix: str) -> str:
+    """Return the SQL condition that `column` is `prefix` and then a digest."""
+    return f"{column} > {prefix} AND {column} <= CAST({prefix} || x'{'ff' * DIGEST_BYTES}' AS BLOB)"
+
+
+_SELECT_HOLDERS = " UNION ".join(
+    f"SELECT * FROM (SELECT DISTINCT patient FROM {source} LIMIT {_MAX_HOLDER_COUNT})"
+    for source in (
+        "notes WHERE text_digest = ?1",
+        f"heads WHERE {format_prefix_test('key', '?1')}",
+        f"history WHERE {format_prefix_test('key', '?1')}",
+    )
+)
+_IS_OTHER_KEY = f"{format_prefix_test('key', 'staged.text_digest')} AND key != staged.key"
+# The new changes without an identifier whose text another number has or had.
+_SELECT_SHARED_TEXTS = f"""
+SELECT text_value, min(row_id) FROM new_rows CROSS JOIN staged USING (row_id)
+WHERE id_digest IS NULL AND patient != x''
+    AND NOT EXISTS (SELECT 1 FROM history WHERE key = staged.key)
+    AND (EXISTS (SELECT 1 FROM heads WHERE {_IS_OTHER_KEY})
+        OR EXISTS (SELECT 1 FROM history WHERE {_IS_OTHER_KEY})
+        OR EXISTS (SELECT 1 FROM notes
+            WHERE text_digest = staged.text_digest AND patient != staged.patient)
+        OR EXISTS (SELECT 1 FROM withdrawal_entries WHERE kind = '{Kind.TEXT_OF_PATIENT}'
+            AND {format_prefix_test("value", "text_value")}))
+GROUP BY text_value"""
+_SELECT_LISTED_OWNERS = f"""
+SELECT patient, substr(value, {DIGEST_BYTES + 1}), row_id
+FROM withdrawal_entries CROSS JOIN staged ON key = substr(value, 1, {DIGEST_BYTES})
+WHERE kind = '{Kind.NOTE_OWNER}' AND is_withdrawn AND row_id IN new_rows"""
+
+
+def add_staged_pairs(patients: Patients) -> None:
+    """Call it once the heads and the notes have the staged changes."""
+    execute = patients.tables.execute
+    for patient, owner, row_id in execute(_SELECT_LISTED_OWNERS).fetchall():
+        patients.add_pair(patient, owner, Cause.KEY, row_id)
+    _add_text_pairs(patients, execute(_SELECT_SHARED_TEXTS))
+
+
+def add_listed_pairs(patients: Patients, entries: list[Entry]) -> None:
+    """Call it before applying `entries`, which another directory or a later state has listed."""
+    query = "SELECT patient FROM heads WHERE key = ?1 UNION SELECT patient FROM notes"
+    texts = set()
+    for kind, value in entries:
+        if kind == Kind.NOTE_OWNER:
+            key, owner = value[:DIGEST_BYTES], value[DIGEST_BYTES:]
+            for (patient,) in patients.tables.execute(f"{query} WHERE id_digest = ?1", (key,)):
+                patients.add_pair(patient, owner, Cause.KEY)
+        elif kind == Kind.TEXT_OF_PATIENT:
+            texts.add((value[:KEY_BYTES], 0))
+    _add_text_pairs(patients, texts)
+
+
+def _add_text_pairs(patients: Patients, texts: Iterable[tuple[bytes, int]]) -> None:
+    """Two patients who alone share two texts are a pair. `texts` has encrypted hashes and rows.
+
+    One text is enough if a row brings it and one of the two is withdrawn.
+    """
+    shared: dict[tuple[bytes, ...], list[tuple[bytes, int]]] = defaultdict(list)
+    for value, row_id in texts:
+        if len(holders := _list_holders(patients, value)) == 2 and len(shared[holders]) < 2:
+            shared[holders].append((value, row_id))
+    for holders, ((value, row_id), *others) in shared.items():
+        entries = ((Kind.PATIENT, number) for number in holders)
+        if (
+            others
+            or (row_id and any(map(patients.withdrawals.is_withdrawn, entries)))
+            or _has_further_text(patients, holders, value)
+        ):
+            patients.add_pair(holders[0], holders[1], Cause.TEXT, row_id)
+
+
+def _list_holders(patients: Patients, value: bytes) -> tuple[bytes, ...]:
+    """Return one number of each patient who has or had the text with the encrypted hash `value`."""
+    key = patients.tables.key
+    rows = patients.tables.execute(_SELECT_HOLDERS, (key.digest_hash(key.decrypt_hashes(value)),))
+    numbers = [number for (number,) in rows if number]
+    numbers += patients.withdrawals.list_owners(Kind.TEXT_OF_PATIENT, value)
+    return tuple(sorted(set(map(patients.find_unit_root, numbers))))
+
+
+def _has_further_text(patients: Patients, holders: tuple[bytes, ...], value: bytes) -> bool:
+    tables = patients.tables
+    query = "SELECT text FROM notes CROSS JOIN texts USING (note_id) WHERE unit_id IN (?, ?)"
+    rows = tables.execute(f"{query} AND +id_digest IS NULL", [*map(patients.find_holder, holders)])
+    values = {
+        tables.key.encrypt_hashes(hash_text(list_equivalent_texts(text)[0])) for (text,) in rows
+    }
+    return any(_list_holders(patients, other) == holders for other in values - {value})

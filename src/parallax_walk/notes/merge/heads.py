@@ -1,0 +1,192 @@
+"""Merges the staged changes into the tables `heads` and `history`.
+
+SQL handles the two common cases, in which a note's only change is its first or is already a head.
+"""
+
+import itertools
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+
+from parallax_walk.notes.changes import FINAL_VERSION, NO_VERSION, Action, encode_time_version
+from parallax_walk.notes.merge import rule
+from parallax_walk.notes.merge.conflicts import Conflict, find_key_conflict, resolve_heads
+from parallax_walk.notes.merge.options import MergeOptions
+from parallax_walk.notes.merge.patients import Cause
+from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION, Changes, Head
+from parallax_walk.notes.merge.staging import Row, Stage
+from parallax_walk.notes.migrations.versions import convert_heads
+from parallax_walk.notes.readers.report import MAX_LISTED_PROBLEM_COUNT
+from parallax_walk.notes.store.tables import NoteTables
+
+_HEAD_COLUMNS = "key, patient, text_digest, action, min_version, max_version, source_id"
+_STAGED_COLUMNS = ", ".join(f"staged.{name}" for name in _HEAD_COLUMNS.split(", "))
+_FIRST, _REPEATED, _CONTESTED = range(3)
+_MERGE_SINGLE_CHANGES = (
+    f"""CREATE TEMPORARY TABLE staged_keys AS SELECT staged.key, row_id, CASE
+        WHEN row_count > 1 OR action NOT IN {LIVE_ACTIONS} THEN {_CONTESTED}
+        WHEN EXISTS (SELECT 1 FROM heads WHERE key = staged.key) THEN iif(
+            EXISTS (SELECT 1 FROM heads WHERE ({_HEAD_COLUMNS}) = ({_STAGED_COLUMNS})),
+            {_REPEATED}, {_CONTESTED})
+        WHEN EXISTS (SELECT 1 FROM history
+            WHERE key = staged.key AND patient NOT IN (x'', staged.patient)) THEN {_CONTESTED}
+        ELSE {_FIRST} END AS state
+    FROM (SELECT row_id, count(*) AS row_count FROM staged GROUP BY key)
+    CROSS JOIN staged USING (row_id)""",
+    # The rows that are heads, at most one for each note.
+    "CREATE TEMPORARY TABLE current_rows (row_id INTEGER PRIMARY KEY)",
+    # The rows that give a note a patient whom it has not had.
+    "CREATE TEMPORARY TABLE new_rows (row_id INTEGER PRIMARY KEY)",
+    "CREATE TEMPORARY TABLE deleting_rows (row_id INTEGER PRIMARY KEY)",
+    "CREATE TEMPORARY TABLE outdated_rows (row_id INTEGER PRIMARY KEY)",
+    "CREATE TEMPORARY TABLE unreadable_rows (row_id INTEGER PRIMARY KEY)",
+    f"INSERT INTO new_rows SELECT row_id FROM staged_keys WHERE state = {_FIRST} ORDER BY 1",
+    f"""INSERT INTO current_rows
+    SELECT row_id FROM staged_keys WHERE state != {_CONTESTED} ORDER BY 1""",
+    f"""INSERT INTO heads SELECT {_STAGED_COLUMNS}, 0
+    FROM staged_keys CROSS JOIN staged USING (row_id) WHERE state = {_FIRST}""",
+)
+
+
+class ConflictList:
+    def __init__(self, stage: Stage) -> None:
+        self._stage, self._counts = stage, Counter[Conflict]()
+        self._row_ids: dict[Conflict, list[int]] = defaultdict(list)
+
+    def add_conflict(self, conflict: Conflict, row_id: int) -> None:
+        self._counts[conflict] += 1
+        if self._counts[conflict] <= MAX_LISTED_PROBLEM_COUNT:
+            self._row_ids[conflict].append(row_id)
+
+    def raise_first(self) -> None:
+        for conflict in Conflict:
+            if count := self._counts[conflict]:
+                raise self._stage.create_refusal(self._row_ids[conflict], count, conflict.value)
+
+
+def read_heads(tables: NoteTables, key: bytes) -> set[Head]:
+    return {Head(*row[1:]) for row in tables.execute("SELECT * FROM heads WHERE key = ?", (key,))}
+
+
+def write_heads(tables: NoteTables, key: bytes, heads: set[Head], others: Iterable[Head]) -> None:
+    """Replace the heads of a note, and keep the payloads of its other changes."""
+    tables.execute("DELETE FROM heads WHERE key = ?", (key,))
+    for head in heads:
+        tables.execute(f"INSERT OR IGNORE INTO heads VALUES (?{', ?' * len(head)})", (key, *head))
+    live_payloads = {head[:2] for head in heads if head.is_live}
+    for other in others:
+        payloads = {other[:2] if other.is_live else (other.patient, b"")} - live_payloads
+        if other.is_undated and live_payloads:
+            payloads.add(rule.RECREATED)
+        for payload in filter(any, payloads):
+            tables.execute("INSERT OR IGNORE INTO history VALUES (?, ?, ?)", (key, *payload))
+
+
+def invalidate_versions(tables: NoteTables, source_id: int, has_versions: bool) -> None:
+    """Call it if the source's stored versions are not comparable with its next ones."""
+    tables.execute(
+        """UPDATE OR REPLACE heads SET min_version = ?1, max_version = ?1, is_undated = 0
+        WHERE source_id = ?2 AND min_version NOT IN (x'', ?3)""",
+        (UNKNOWN_VERSION if has_versions else NO_VERSION, source_id, FINAL_VERSION),
+    )
+
+
+class HeadMerger:
+    """Valid for one run. It fills the temporary tables that say what each staged row means."""
+
+    def __init__(self, stage: Stage, options: MergeOptions, conflicts: ConflictList) -> None:
+        self._stage, self._options, self._conflicts = stage, options, conflicts
+        self._tables, self._patients = stage.tables, stage.patients
+        self._import_version = encode_time_version(time.time_ns() // 1000)
+
+    def merge_rows(self) -> None:
+        for statement in _MERGE_SINGLE_CHANGES:
+            self._tables.execute(statement)
+        source = f"staged_keys CROSS JOIN staged USING (key) WHERE state = {_CONTESTED}"
+        for key, rows in itertools.groupby(self._stage.read_rows(source), lambda row: row.key):
+            self._merge_note(key, list(rows))
+
+    def _merge_note(self, key: bytes, rows: list[Row]) -> None:
+        stored, find_patient = read_heads(self._tables, key), self._patients.find_unit_root
+        changes, row_ids = self._collect_changes(key, stored, rows)
+        candidates = rule.merge_changes(changes)
+        heads = resolve_heads(candidates, changes, self._options, find_patient)
+        policy = self._stage.get_source(rows[0].change.source_id).policy
+        if heads is not Conflict.WITHIN_RUN and not policy.trusts_note_ids:
+            heads = find_key_conflict(changes, find_patient) or heads
+        if isinstance(heads, Conflict):
+            new_ids = (row_ids[head] for head in candidates.difference(changes.stored))
+            self._conflicts.add_conflict(heads, max(new_ids, default=rows[-1].row_id))
+            return
+        self._add_pairs(changes, row_ids)
+        for loser in (candidates - heads).intersection(changes.incoming):
+            if loser.action == Action.UNREADABLE:
+                self._mark_row("unreadable_rows", row_ids[loser])
+                continue
+            for winner in heads:
+                values = (key, rule.digest_resolution(loser, winner))
+                self._tables.execute("INSERT OR IGNORE INTO resolutions VALUES (?, ?)", values)
+        if new_heads := heads.difference(changes.stored):
+            # A head with another type of version would conflict with each later change.
+            types = {head.max_version[:1] for head in new_heads if head.is_live} - {NO_VERSION}
+            heads = {head for head in heads if not types or head.max_version[:1] in types}
+        others = {*changes.stored, *changes.incoming} - heads
+        if others or heads != stored:
+            write_heads(self._tables, key, heads, others)
+        self._mark_rows(rows, row_ids, heads, new_heads)
+
+    def _collect_changes(
+        self, key: bytes, stored: set[Head], rows: list[Row]
+    ) -> tuple[Changes, dict[Head, int]]:
+        """Also return the `row_id` of each incoming change."""
+        execute, incoming = self._tables.execute, {row.change for row in rows}
+        stored = convert_heads(stored, incoming, self._stage.get_source(rows[0].change.source_id))
+        history = set(execute("SELECT patient, text_digest FROM history WHERE key = ?", (key,)))
+        if self._options.restores_withdrawn and any(change.is_live for change in incoming):
+            if deletions := {head for head in stored if head.is_deletion}:
+                stored = stored - deletions
+                history |= {(head.patient, b"") for head in deletions}
+            execute("DELETE FROM resolutions WHERE key = ?", (key,))
+        digests = execute("SELECT digest FROM resolutions WHERE key = ?", (key,))
+        changes = Changes(stored, incoming, history, {digest for (digest,) in digests})
+        row_ids = {
+            rule.bound_deletion(row.change, changes, self._import_version): row.row_id
+            for row in rows
+        }
+        return changes._replace(incoming=row_ids.keys()), row_ids
+
+    def _add_pairs(self, changes: Changes, row_ids: dict[Head, int]) -> None:
+        """Pair each number that is new to the note with its neighbor in the order of versions."""
+        former = {patient for patient, _ in changes.history if patient}
+        known = former.union(head.patient for head in changes.stored)
+        chain = [head for head in (*changes.stored, *changes.incoming) if head.patient]
+        if known.issuperset(head.patient for head in chain):
+            return
+        chain.sort(key=lambda head: (head.max_version, head not in changes.stored, head))
+        for head in (head for head in chain if head.patient not in known):
+            self._mark_row("new_rows", row_ids[head])
+        if known.isdisjoint(head.patient for head in chain):
+            for patient in former:
+                self._patients.add_pair(patient, chain[0].patient, Cause.KEY, row_ids[chain[0]])
+        for earlier, later in itertools.pairwise(chain):
+            if new_heads := [head for head in (later, earlier) if head.patient not in known]:
+                row_id = row_ids[new_heads[0]]
+                self._patients.add_pair(earlier.patient, later.patient, Cause.KEY, row_id)
+
+    def _mark_rows(
+        self, rows: list[Row], row_ids: dict[Head, int], heads: set[Head], new_heads: set[Head]
+    ) -> None:
+        find_patient = self._patients.find_unit_root
+        texts = {head.text_digest for head in heads if head.is_live}
+        numbers = {b"", *(find_patient(head.patient) for head in heads)}
+        for row in rows:
+            patient, text_digest, *_ = change = row.change
+            if change.is_live and not (text_digest in texts and find_patient(patient) in numbers):
+                self._mark_row("outdated_rows", row.row_id)
+        if incoming := heads.intersection(row_ids):
+            head = max(incoming, key=lambda head: (bool(head.patient), head in new_heads, head))
+            if head.is_live or head in new_heads:
+                self._mark_row("current_rows" if head.is_live else "deleting_rows", row_ids[head])
+
+    def _mark_row(self, table: str, row_id: int) -> None:
+        self._tables.execute(f"INSERT OR IGNORE INTO {table} VALUES (?)", (row_id,))

@@ -1,0 +1,99 @@
+"""The steps that apply a staged run to the store."""
+
+from collections.abc import Mapping
+
+from parallax_walk.notes.contract import Contract
+from parallax_walk.notes.merge import exclusion, snapshots
+from parallax_walk.notes.merge.evidence import add_staged_pairs
+from parallax_walk.notes.merge.guards import check_erased_share
+from parallax_walk.notes.merge.heads import ConflictList, HeadMerger, invalidate_versions
+from parallax_walk.notes.merge.notes import NoteUpdater
+from parallax_walk.notes.merge.options import MergeCounts, MergeOptions
+from parallax_walk.notes.merge.questions import apply_policies, settle_questions
+from parallax_walk.notes.merge.rule import LIVE_ACTIONS
+from parallax_walk.notes.merge.staging import Stage
+from parallax_walk.notes.migrations.sources import check_inherited_sources
+from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID, Source, add_source, write_source
+
+
+def update_sources(
+    stage: Stage, contracts: Mapping[str, Contract], options: MergeOptions, replaces_answers: bool
+) -> list[Source]:
+    """Store the contracts and the policies of the run's sources, and return these."""
+    sources = [add_source(stage.sources, name) for name in contracts]
+    for source in sources:
+        stored, contract, policy = source.contract, contracts[source.name], source.policy
+        is_declared = stored and (replaces_answers or not stored.is_draft)
+        if stored and is_declared and stored.version_scale not in ("", contract.version_scale):
+            for source_id in (source.source_id, *[EARLIER_SOURCE_ID] * policy.is_inherited):
+                invalidate_versions(stage.tables, source_id, bool(contract.version_scale))
+        if options.moved_notes and options.moved_notes.is_policy:
+            policy.moved_notes = options.moved_notes
+        policy.trusts_note_ids |= options.trusts_note_ids
+        policy.has_snapshot |= options.is_snapshot
+        source.contract = contract
+        write_source(stage.tables.writer, source)
+    return sources
+
+
+def merge_run(
+    stage: Stage, sources: list[Source], options: MergeOptions, notices: list[str]
+) -> MergeCounts:
+    """Raise ImportRefusedError if a note, a patient or the run's extent needs an answer."""
+    patients, tables, counts = stage.patients, stage.tables, MergeCounts()
+    conflicts, source_ids = ConflictList(stage), {source.source_id for source in sources}
+    listed_count = patients.withdrawals.removed_count
+    patients.update_units()
+    HeadMerger(stage, options, conflicts).merge_rows()
+    conflicts.raise_first()
+
+    updater = NoteUpdater(stage, counts, conflicts)
+    updater.apply_deletions()
+    if options.restores_withdrawn:
+        exclusion.restore_rows(stage)
+    patients.withdraw_linked_numbers()
+    counts.withdrawn_count = exclusion.exclude_withdrawn_rows(stage)
+    updater.apply_current_rows()
+    conflicts.raise_first()
+    retired_count = 0
+    if options.is_snapshot:
+        retired_count = _retire_earlier_notes(stage, notices)
+        counts.absent_count = retired_count + snapshots.delete_absent_notes(tables, source_ids)
+
+    add_staged_pairs(patients)
+    apply_policies(stage)
+    settle_questions(stage, options)
+    if options.restores_withdrawn:
+        exclusion.restore_rows(stage)
+    patients.erase_withdrawn_patients()
+
+    read_integer = tables.writer.read_integer
+    counts.outdated_count = read_integer("SELECT count(*) FROM outdated_rows")
+    counts.duplicate_count = read_integer(
+        f"SELECT count(*) FROM staged WHERE action IN {LIVE_ACTIONS}"
+    ) - (counts.added_count + counts.amended_count + counts.outdated_count + counts.withdrawn_count)
+    counts.removed_count = patients.withdrawals.removed_count - listed_count
+    check_inherited_sources(tables, sources if counts.added_count else [])
+    check_erased_share(tables, source_ids, counts, retired_count, options.max_erased_count)
+    counts.removed_count += listed_count
+    counts.merged_patient_count = patients.merged_count
+    return counts
+
+
+def _retire_earlier_notes(stage: Stage, notices: list[str]) -> int:
+    """Delete the notes of an earlier release that the snapshot of no source has had."""
+    names = [
+        source.name
+        for source in stage.sources.values()
+        if not source.policy.has_snapshot
+        and source.contract
+        and (source.contract.columns or not source.contract.is_draft)
+    ]
+    if not names:
+        return snapshots.delete_absent_notes(stage.tables, {EARLIER_SOURCE_ID})
+    if snapshots.has_absent_notes(stage.tables, EARLIER_SOURCE_ID):
+        notices.append(
+            "The notes of an earlier release that no export has named stay until these sources "
+            f"have had a --snapshot too: {', '.join(names)}."
+        )
+    return 0

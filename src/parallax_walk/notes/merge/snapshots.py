@@ -1,0 +1,55 @@
+"""Deletes the notes that a full export of their source no longer has."""
+
+from collections.abc import Set
+
+from parallax_walk.notes.changes import Action
+from parallax_walk.notes.digests import DIGEST_BYTES
+from parallax_walk.notes.merge.heads import read_heads, write_heads
+from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION, get_next_version
+from parallax_walk.notes.store.tables import NoteTables
+
+_SELECT_ABSENT_KEYS = f"""
+SELECT DISTINCT key FROM heads WHERE source_id IN ({{}}) AND action IN {LIVE_ACTIONS}
+    AND NOT EXISTS (SELECT 1 FROM staged WHERE key = heads.key)"""
+
+
+def has_absent_notes(tables: NoteTables, source_id: int) -> bool:
+    return tables.execute(_SELECT_ABSENT_KEYS.format(source_id)).fetchone() is not None
+
+
+def delete_absent_notes(tables: NoteTables, source_ids: Set[int]) -> int:
+    """Return the number of deleted notes. A note that another source has too stays."""
+    deleted_count = tables.deleted_count
+    query = _SELECT_ABSENT_KEYS.format(", ".join(map(str, source_ids)))
+    tables.execute(f"CREATE TEMPORARY TABLE absent AS {query}")
+    for (key,) in tables.execute("SELECT key FROM absent"):
+        stored = read_heads(tables, key)
+        heads = {head for head in stored if head.source_id not in source_ids}
+        if len(key) == DIGEST_BYTES and not heads:
+            # A later version follows this deletion, and the same version conflicts with it.
+            latest = max(stored, key=lambda head: head.max_version)
+            deletion = latest._replace(
+                action=Action.DELETE,
+                min_version=latest.min_version or UNKNOWN_VERSION,
+                max_version=get_next_version(latest.max_version or UNKNOWN_VERSION),
+            )
+            heads = {deletion}
+            for note in tables.drain_notes("id_digest = ?", key):
+                tables.retire_note(note)
+        write_heads(tables, key, heads, stored - heads)
+        if len(key) > DIGEST_BYTES:
+            _delete_text(tables, key[:DIGEST_BYTES], key[DIGEST_BYTES:])
+    tables.execute("DROP TABLE absent")
+    return tables.deleted_count - deleted_count
+
+
+def _delete_text(tables: NoteTables, text_digest: bytes, patient: bytes) -> None:
+    """Delete a note without an identifier, unless a number of its patient still has it."""
+    unit = tables.find_unit("digest = ?", patient) or tables.find_unit("digest = ?", text_digest)
+    if unit is None:
+        return
+    numbers = tables.list_numbers(unit.survivor_id) or [patient]
+    if not any(head.is_live for item in numbers for head in read_heads(tables, text_digest + item)):
+        condition = "text_digest = ? AND unit_id = ? AND id_digest IS NULL"
+        for note in tables.drain_notes(condition, text_digest, unit.survivor_id):
+            tables.retire_note(note)

@@ -1,0 +1,1 @@
+"""Converts the stores and lists of earlier releases, and looks up their digests."""

@@ -1,0 +1,45 @@
+"""A text's digest is that of its form with composed accents. Earlier formats used any form."""
+
+from parallax_walk.notes.changes import Change
+from parallax_walk.notes.digests import hash_text
+from parallax_walk.notes.note import list_equivalent_texts
+from parallax_walk.notes.store.tables import NoteTables
+from parallax_walk.notes.withdrawals.entries import Kind, format_entry_test
+
+# Whether the form is withdrawn, whether it is this note's, and whether it has a split.
+_RANK_FORM = f"""SELECT
+{format_entry_test(Kind.TEXT, ":value")}
+    OR {format_entry_test(Kind.TEXT_OF_PATIENT, "CAST(:value || :patient AS BLOB)")}
+    OR :patient = x'' AND {format_entry_test(Kind.TEXT_WITHOUT_PATIENT, ":value")},
+EXISTS (SELECT 1 FROM heads WHERE key = :key AND text_digest = :digest)
+    OR EXISTS (SELECT 1 FROM notes WHERE text_digest = :digest AND :patient = x'')
+    OR EXISTS (SELECT 1 FROM notes WHERE text_digest = :digest AND unit_id IN (
+        SELECT coalesce(successor_id, unit_id) FROM units WHERE digest IN (:patient, :digest))),
+(SELECT is_held_out FROM units WHERE digest = :digest)"""
+
+
+def list_text_forms(change: Change) -> list[bytes]:
+    """Return the current form first."""
+    earlier_forms = list_equivalent_texts(change.earlier_text) if change.earlier_text else []
+    return list_equivalent_texts(change.text) + earlier_forms
+
+
+def select_text_hash(
+    tables: NoteTables, change: Change, id_digest: bytes | None, patient: bytes
+) -> bytes:
+    """Return the hash of the form in which the store knows the text, or else of the current one."""
+    key, forms = tables.key, list_text_forms(change)
+    if len(forms) == 1:
+        return hash_text(forms[0])
+    ranks, current_digest = {}, key.digest_hash(hash_text(forms[0]))
+    own_forms = list_equivalent_texts(change.text) if change.earlier_text else forms
+    for form in forms:
+        digest = key.digest_hash(text_hash := hash_text(form))
+        values = {"value": key.encrypt_hashes(text_hash), "digest": digest, "patient": patient}
+        values["key"] = id_digest or digest + (patient or key.digest_patient_id(""))
+        [(is_withdrawn, is_stored, split)] = tables.execute(_RANK_FORM, values)
+        # With an identifier, the current form of an example amends the earlier one.
+        ranks[text_hash] = (is_withdrawn, is_stored and (form in own_forms or not id_digest))
+        if split is not None:
+            tables.retain_split(current_digest, split)
+    return max(ranks, key=ranks.__getitem__)

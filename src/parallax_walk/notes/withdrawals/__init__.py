@@ -1,0 +1,1 @@
+"""Withdrawals, and the list that makes them outlive a notes directory."""

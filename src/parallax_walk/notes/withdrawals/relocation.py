@@ -1,0 +1,146 @@
+"""Finds the removals that were made without a `node.toml`, after the notes have moved elsewhere."""
+
+import contextlib
+import os
+from pathlib import Path
+
+from blake3 import blake3
+
+from parallax_walk.config.user_state import get_default_state_directory
+from parallax_walk.errors import ConfigurationError, StorageError
+from parallax_walk.notes.digests import KEY_BYTES
+from parallax_walk.notes.store.database import NotesDatabase
+from parallax_walk.notes.store.writer import StoreWriter
+from parallax_walk.notes.withdrawals.entries import Kind
+from parallax_walk.notes.withdrawals.site_files import find_local_lists, list_site_directories
+from parallax_walk.notes.withdrawals.site_list import merge_lists, open_list, read_entries
+from parallax_walk.storage.files import write_file
+
+# In a notes directory. It has the path of the list of the site that uses this directory.
+_LIST_PATH_FILE_NAME = "site-list-path"
+_REGISTRY_SETTING = "registry_directory"
+# Of the site's list. Its only row is the notes directory that the site has last used.
+_DIRECTORY_TABLE = "CREATE TABLE IF NOT EXISTS notes_directory (path BLOB NOT NULL)"
+_SELECT_REMAINING_NOTE = """
+SELECT 1 FROM notes CROSS JOIN units USING (unit_id) WHERE text_digest = ?
+    AND (NOT is_patient
+        OR unit_id = (SELECT coalesce(successor_id, unit_id) FROM units WHERE digest = ?))
+    AND NOT EXISTS (SELECT 1 FROM withdrawal_entries WHERE kind = ? AND value = ?)"""
+
+
+def register_local_list(path: Path) -> None:
+    """Link `path` from this user's registry, if the user has a writable state directory."""
+    with contextlib.suppress(OSError, RuntimeError):
+        registry, path = _get_registry_directory(), path.resolve()
+        registry.mkdir(mode=0o700, parents=True, exist_ok=True)
+        (registry / blake3(os.fsencode(path)).hexdigest()).symlink_to(path)
+
+
+def record_registry(writer: StoreWriter) -> None:
+    """Name this user's registry in the store, because the node may have another environment."""
+    with contextlib.suppress(RuntimeError):
+        writer.write_setting(_REGISTRY_SETTING, os.fsencode(_get_registry_directory().absolute()))
+
+
+def merge_previous_lists(store: NotesDatabase, path: Path) -> bool:
+    """Copy the lists beside the site's previous notes directory into the site's list at `path`.
+
+    Return whether `store` is new to the site, and so needs `adopt_directory`.
+    """
+    previous, directory = _read_directory(path), store.directory.resolve()
+    if previous is None:
+        return path.parent.is_dir() and not directory.is_relative_to(path.parent.resolve())
+    if previous != directory:
+        # The previous volume may have been retired.
+        with contextlib.suppress(OSError):
+            merge_lists(find_local_lists(previous), path, store)
+    return previous != directory
+
+
+def adopt_directory(store: NotesDatabase, path: Path) -> None:
+    """Record the synchronized `store` in the site's list at `path`.
+
+    Raise ConfigurationError if a registered list, which may be this site's, removes a stored note.
+    """
+    directory = store.directory.resolve()
+    ancestors = set(list_site_directories(directory))
+    for link in _list_registered_links(store):
+        other_path = link.resolve()
+        is_related = not ancestors.isdisjoint(list_site_directories(other_path))
+        if is_related and _has_removed_note(store, other_path):
+            raise ConfigurationError(
+                f"{store.directory} has notes that `parallax data remove` has listed in "
+                f"{other_path}; if that list is this site's, run `parallax data erase "
+                f"OLD_DIRECTORY --config node.toml` or move it and its key to {directory.parent}, "
+                f"which must have none, or else delete the link {link}"
+            )
+    # The node could not open a list that root's `doctor` has created.
+    if not path.exists() and os.geteuid() != directory.stat().st_uid:
+        return
+    # A site without removals needs no writable list.
+    with contextlib.suppress(StorageError), open_list(path) as connection:
+        connection.execute(_DIRECTORY_TABLE)
+        connection.execute("DELETE FROM notes_directory")
+        connection.execute("INSERT INTO notes_directory VALUES (?)", (os.fsencode(directory),))
+
+
+def record_list_path(directory: Path, path: Path) -> None:
+    """Name the site's list `path` in its adopted `directory`, unless that is read-only."""
+    if _read_directory(path) != directory.resolve():
+        return
+    file, content = directory / _LIST_PATH_FILE_NAME, os.fsencode(path.resolve())
+    with contextlib.suppress(OSError):
+        if not file.exists() or file.read_bytes() != content:
+            write_file(file, content)
+
+
+def find_site_list(directory: Path) -> Path | None:
+    """Return the list of the site whose node or `doctor` has last used `directory`."""
+    with contextlib.suppress(OSError, StorageError):
+        path = Path(os.fsdecode((directory / _LIST_PATH_FILE_NAME).read_bytes()))
+        # A copy of the directory has the same file.
+        if _read_directory(path) == directory.resolve():
+            return path
+    return None
+
+
+def forward_local_lists(store: NotesDatabase) -> None:
+    """Merge the lists beside `store` into that of the site that uses it, as its node would."""
+    # If this user cannot write the site's list, the node still merges them at its next visit.
+    with contextlib.suppress(OSError, StorageError):
+        if path := find_site_list(store.directory):
+            merge_lists(find_local_lists(store.directory), path, store)
+
+
+def _get_registry_directory() -> Path:
+    return get_default_state_directory() / "withdrawal-lists"
+
+
+def _list_registered_links(store: NotesDatabase) -> list[Path]:
+    with contextlib.suppress(OSError):
+        if registry := store.read_setting(_REGISTRY_SETTING):
+            return sorted(filter(os.path.isfile, Path(os.fsdecode(registry)).iterdir()))
+    return []
+
+
+def _read_directory(path: Path) -> Path | None:
+    if not path.exists():
+        return None
+    with open_list(path) as connection:
+        has_table = connection.execute("PRAGMA table_info(notes_directory)").fetchall()
+        rows = has_table and connection.execute("SELECT path FROM notes_directory").fetchall()
+    return Path(os.fsdecode(rows[0][0])) if rows else None
+
+
+def _has_removed_note(store: NotesDatabase, path: Path) -> bool:
+    """Whether the list `path` has an entry that `store` lacks for a text and its patient."""
+    if store.read_format_version() < 3:
+        return False
+    key, kinds = store.load_key(), (Kind.TEXT_OF_PATIENT, Kind.TEXT_WITHOUT_PATIENT)
+    for kind, hashes, is_withdrawn, _ in read_entries(path, store):
+        if kind not in kinds or not is_withdrawn:
+            continue
+        text_digest, value = key.digest_hash(hashes[:KEY_BYTES]), key.encrypt_hashes(hashes)
+        if store.read_integer(_SELECT_REMAINING_NOTE, text_digest, value[KEY_BYTES:], kind, value):
+            return True
+    return False

@@ -1,0 +1,88 @@
+"""Keeps a restore of the site's whole directory from undoing withdrawals unnoticed.
+
+Each command keeps a copy of the list in the user's state directory, and records the status change
+times of the three key files. No restore preserves such a time. If all have changed, then neither
+the store, the list nor the copy is known to have the latest withdrawals.
+"""
+
+import contextlib
+import os
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from parallax_walk.errors import StorageError
+from parallax_walk.notes.digests import KEY_FILE_NAME
+from parallax_walk.notes.store.database import NotesDatabase
+from parallax_walk.notes.store.writer import StoreWriter
+from parallax_walk.notes.withdrawals.site_list import (
+    get_copy_directory,
+    get_key_path,
+    update_list,
+    write_entries,
+)
+
+_TIMES_SETTING, _DIRECTORY_SETTING = "key_file_times", "copy_directory"
+RESTORE_PROBLEM = (
+    "the notes were restored or copied without a later list of withdrawals, so a patient who was "
+    "removed after the backup may be stored again"
+)
+RESTORE_REMEDY = (
+    "repeat each `parallax data remove` since the backup, then run "
+    "`parallax data erase DIRECTORY --confirm-restore`"
+)
+RESTORE_MESSAGE = f"{RESTORE_PROBLEM}; {RESTORE_REMEDY}"
+
+
+def find_copies(store: NotesDatabase, list_path: Path) -> list[Path]:
+    return [path for path in _list_copy_paths(store, list_path) if os.access(path, os.R_OK)]
+
+
+def update_copies(store: NotesDatabase, list_path: Path) -> None:
+    for path in find_copies(store, list_path):
+        update_list(store, path)
+
+
+def is_restore_unconfirmed(store: NotesDatabase, list_path: Path) -> bool:
+    times = msgspec.json.decode(store.read_setting(_TIMES_SETTING, b"[]"))
+    return bool(times) and _read_key_times(store, list_path).isdisjoint(times)
+
+
+def record_key_times(writer: StoreWriter, list_path: Path) -> None:
+    """Call it if the store has every withdrawal. A user who cannot write a copy gets none."""
+    with contextlib.suppress(OSError, RuntimeError, StorageError):
+        directory = get_copy_directory()
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not get_key_path(path := directory / _get_copy_name(writer, list_path)).exists():
+            write_entries(path, writer, ())
+        writer.write_setting(_DIRECTORY_SETTING, os.fsencode(directory))
+    times = sorted(_read_key_times(writer, list_path))
+    writer.write_setting(_TIMES_SETTING, msgspec.json.encode(times))
+
+
+def _get_copy_name(store: NotesDatabase, list_path: Path) -> str:
+    """Another site that is later created at the same path has another key."""
+    [(fingerprint,)] = store.read_rows("SELECT fingerprint FROM digest_key")
+    return f"{blake3(fingerprint + os.fsencode(list_path.resolve())).hexdigest(16)}.sqlite"
+
+
+def _list_copy_paths(store: NotesDatabase, list_path: Path) -> list[Path]:
+    """The node may have another environment than the last command."""
+    if store.read_format_version() < 2:
+        return []
+    directories = set()
+    with contextlib.suppress(RuntimeError):
+        directories.add(get_copy_directory())
+    if recorded := store.read_setting(_DIRECTORY_SETTING):
+        directories.add(Path(os.fsdecode(recorded)))
+    return [directory / _get_copy_name(store, list_path) for directory in sorted(directories)]
+
+
+def _read_key_times(store: NotesDatabase, list_path: Path) -> set[int]:
+    times = set()
+    lists = filter(os.path.exists, (list_path, *find_copies(store, list_path)))
+    for path in (store.directory / KEY_FILE_NAME, *map(get_key_path, lists)):
+        with contextlib.suppress(OSError):
+            times.add(path.stat().st_ctime_ns)
+    return times
