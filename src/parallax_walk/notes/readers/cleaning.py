@@ -30,9 +30,7 @@ _MESSAGE_ROLE = re.compile(r"""["']role["']\s*:\s*["'](?:system|user|assistant)[
 # What an exporting system leaves in a text, after a character that a fast search finds first.
 _RESIDUES = {
     "\\": {
-        "backslash escapes such as \\n": re.compile(
-            r"\\(?:[nrt](?![a-z\\])|n\\[nr]|r\\n|u[0-9a-fA-F]{4})"
-        ),
+        "backslash escapes such as \\n": re.compile(r"\\(?:n|[rt](?![a-z])|u[0-9a-fA-F]{4})"),
         "HL7 escapes such as \\.br\\": re.compile(r"\\(?:\.br|\.sp|[EFRST]|X(?:[0-9A-F]{2})+)\\"),
         "RTF control words such as \\par": re.compile(r"\\(?:pard?\b|fs\d|rtf1|'[0-9a-f]{2})"),
     },
@@ -41,10 +39,7 @@ _RESIDUES = {
             r"&(?:[a-zA-Z][a-z]{1,6}|#\d{2,6}|#x[0-9a-fA-F]{1,5});"
         )
     },
-    "<": {
-        "HTML tags": _HTML_TAG,
-        "XML tags": re.compile(r"<!\[CDATA\[|</(?:content|paragraph|text)>"),
-    },
+    "<": {"XML tags": re.compile(r"<(?:!\[CDATA\[|/(?:content|paragraph|text)>)")},
     "_": {"spreadsheet escapes such as _x000D_": re.compile(r"_x00[0-9A-Fa-f]{2}_")},
     "=": {"quoted-printable escapes such as =0D": re.compile(r"=0[AD]=0[AD]|=[CE][0-9A-F]=[89AB]")},
     "\xc3": {_MISREAD_UTF8: re.compile("\xc3[\x80-\xbf]")},
@@ -54,15 +49,16 @@ _RESIDUES = {
 }
 
 
-def list_residues(text: str) -> set[str]:
+def list_residues(text: str, allows_markup: bool) -> set[str]:
     """Describe each kind of escape or markup in `text`, which is stored as it is."""
-    return {
-        description
-        for character, patterns in _RESIDUES.items()
-        if character in text
-        for description, pattern in patterns.items()
-        if pattern.search(text)
-    }
+    descriptions = set()
+    if allows_markup and text and (markup := detect_markup(text)):
+        descriptions.add(markup)
+    for character in filter(text.__contains__, _RESIDUES):
+        for description, pattern in _RESIDUES[character].items():
+            if pattern.search(text):
+                descriptions.add(description)
+    return descriptions
 
 
 def clean_note(row: SourceNote, allows_markup: bool) -> bytes | BadRow:

@@ -264,7 +264,9 @@ class SourceReader:
         if len(text) > self._window_characters:
             report.long_note_count += 1
             self._long_note_characters += len(text)
-        for description in () if self._options.is_removal else list_residues(text):
+        if self._options.is_removal:
+            return
+        for description in list_residues(text, self._options.allows_markup):
             report.residue_counts[description] = report.residue_counts.get(description, 0) + 1
             self._first_residues.setdefault(description, (file, row.position))
 
