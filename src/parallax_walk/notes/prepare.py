@@ -34,6 +34,7 @@ from parallax_walk.notes.withdrawals.site_files import (
     find_site,
     has_notes_store,
 )
+from parallax_walk.storage.spending_file import create_spending_file
 
 MAX_HELD_OUT_FRACTION = 0.5
 
@@ -85,6 +86,7 @@ def prepare_notes(
             with open_command(writer, site.withdrawals_path, previous_directory) as patients:
                 report.counts = _import_records(patients, reader, read_options, options)
                 record_registry(writer)
+                create_spending_file(output_directory, previous_directory)
         except ImportRefusedError as error:
             report.error = str(error)
             writer.discard_log()
