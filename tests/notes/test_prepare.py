@@ -12,8 +12,8 @@ import pyarrow.parquet
 import pytest
 
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.notes.formats import json_document
-from parallax_walk.notes.formats.rows import MAX_NOTE_CHARACTERS
+from parallax_walk.notes.readers import json_document
+from parallax_walk.notes.readers.rows import MAX_NOTE_CHARACTERS
 from tests.notes.note_files import (
     SECRET,
     build_document,
@@ -192,7 +192,7 @@ def test_append_is_visible_to_an_open_dataset_and_skips_duplicates(tmp_path):
 KILL_DURING_IMPORT = """
 import os, pathlib, signal, sys
 from parallax_walk.notes import prepare, reading, writer
-from parallax_walk.notes.formats.rows import ReadOptions
+from parallax_walk.notes.readers.rows import ReadOptions
 from parallax_walk.notes.note import NoteRecord
 
 def generate_records(reader):

@@ -7,7 +7,7 @@ import sqlite3
 import pyarrow.parquet
 import pytest
 
-from parallax_walk.notes.answers import UncertainSourcesError
+from parallax_walk.notes.changes import ImportRefusedError
 from tests.notes.note_files import (
     encode_json_lines,
     list_units,
@@ -202,7 +202,7 @@ def test_prefixed_identifier_does_not_erase_the_note_of_another_system(tmp_path)
         options = [*STATUS_OPTIONS, f"--note-id-prefix={prefix}"]
         report = prepare_resources(tmp_path, retraction, options=options)
         assert ("--note-id-prefix" in (report["error"] or "")) == is_refused
-    with pytest.raises(UncertainSourcesError, match="another --note-id-prefix"):
+    with pytest.raises(ImportRefusedError, match="another --note-id-prefix"):
         run_remove(tmp_path, "--note-id=17", "--note-id-prefix=R")
     assert read_all_notes(tmp_path) == ["n1"]
     options = ["--note-id-prefix=R", "--allow-prefix-change"]

@@ -78,6 +78,9 @@ def _list_version_3_sources(answers: _Answers) -> Iterator[_Source]:
         "version": {"version_format": [answers.version_format]} if answers.version_format else {},
     }
     for table in answers.tables:
+        # The table may have had a prefix, so other tables may have the columns that it lacks.
+        table.columns = {role: name for role, name in table.columns.items() if name}
+    for table in answers.tables:
         source = _Source(_SourceKey(set(map(fold_name, table.names)) - {""}))
         for role, role_values in values.items():
             owners = [other.columns for other in answers.tables if other.columns.get(role)]

@@ -91,10 +91,10 @@ def find_table_layout(names: Sequence[str], source: Source) -> Layout:
             continue
         option = format_option(role)
         # A list of notes to remove needs only some columns, but a renamed one must not be lost.
-        may_be_renamed = role in ("patient", "note_id") and len(names) > len(indices)
+        may_be_renamed = role in ("patient", "note_id") and not find_default_name(name, role)
         if role in source.unseen_roles:
             raise SourceFileError(f"no column is named {name!r}; check {option}")
-        if may_be_renamed or not source.options.is_removal:
+        if (may_be_renamed and len(names) > len(indices)) or not source.options.is_removal:
             raise SourceFileError(
                 f"source {source.name!r} has the column {name!r}, and this table lacks it; correct "
                 f"the export, or pass --replace-answers once, with {option} NAME for its new name "
@@ -102,8 +102,8 @@ def find_table_layout(names: Sequence[str], source: Source) -> Layout:
             )
     layout, header = find_layout(names, source), sorted(map(fold_name, names))
     if header not in contract.headers:
-        # Another system may give the same codes and dates another meaning.
-        has_codes = contract.statuses or contract.version_format
+        # Another system may give the same codes, dates and names another meaning.
+        has_codes = contract.statuses or contract.version_format or "" in contract.columns.values()
         has_new_blank = header.count("") > max((h.count("") for h in contract.headers), default=0)
         is_declared = source.is_open or source.has_new_columns or not contract.headers
         if (has_codes or has_new_blank) and not is_declared:
@@ -142,7 +142,8 @@ def find_layout(names: Sequence[str], source: Source) -> Layout:
     source.unnamed_fields.update(unknown_names.values())
     source.unseen_roles -= indices.keys()
     if "status" in indices:
-        source.fields_beside_status.update(map(fold_name, names))
+        parent_name = names[indices["status"]].partition(".")[0]
+        source.fields_beside_status.update(map(fold_name, (*names, parent_name)))
     for role in DEFAULT_NAMES:
         if role in indices:
             contract.columns.setdefault(role, names[indices[role]])
@@ -188,11 +189,13 @@ def find_role_indices(names: Sequence[str], source: Source) -> dict[str, int]:
 
 def _may_ignore(name: str, source: Source) -> bool:
     """A default name whose role an option gave to another column needs no further option."""
-    is_default = name in CONTENT_ROLES or any(find_default_name(name, r) for r in DEFAULT_NAMES)
-    is_default |= name == "input" and "input" in source.contract.columns
-    if is_default and source.has_new_columns:
+    options, columns = source.options, source.contract.columns
+    roles = [role for role in ROLES if name == role == "input" or find_default_name(name, role)]
+    if name in CONTENT_ROLES:
+        roles = list(CONTENT_ROLES)
+    if any(getattr(options, f"{role}_column") is not None for role in roles):
         return True
-    return source.is_open and (is_default or source.options.ignores_other_columns)
+    return source.is_open and (options.ignores_other_columns or any(map(columns.get, roles)))
 
 
 def _match_role(names: Sequence[str], role: str, contract: Contract) -> list[int]:

@@ -126,6 +126,10 @@ class FhirReader:
             method, url = entry.request.method, entry.request.url
             check_server(position, entry.full_url, self._source)
             check_server(position, url, self._source)
+            if entry.full_url and _OTHER_RESOURCE.match(url) and entry.full_url.endswith(f"/{url}"):
+                # All requests of a Bundle go to one server.
+                base_url = entry.full_url.removesuffix(url)
+                check_server(position, f"{base_url}DocumentReference/id", self._source)
             is_patch = entry.resource.get("resourceType") in (None, "Binary", "Parameters")
             if method == "DELETE":
                 yield self._read_deletion(position, entry, bundle)
@@ -156,7 +160,9 @@ class FhirReader:
                 patient = self._convert_patient(entry.resource, _has_posted_id(entry, bundle))
             except msgspec.ValidationError:
                 # `read_resource` reports it.
-                patient = Patient()
+                resource_id = entry.resource.get("id")
+                is_stable = isinstance(resource_id, str) and not _has_posted_id(entry, bundle)
+                patient = Patient(resource_id if is_stable else None)
             for reference in (entry.full_url or "", f"Patient/{entry.resource.get('id')}"):
                 # Of several versions, the stage selects the latest.
                 has_versions = (

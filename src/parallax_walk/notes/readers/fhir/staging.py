@@ -24,6 +24,10 @@ _OTHER_SERVER_REASON = (
     "links or replaces a URL that may be another server's; if it is not, make it relative, or "
     "pass --server-alias HOST once with its host"
 )
+_UNORDERED_LINK_REASON = (
+    "another version of this Patient has other links, and nothing shows which is later; export "
+    "each with meta.lastUpdated and meta.versionId, or only the latest"
+)
 _OTHER_FORM_REASON = (
     "links values of different identifier systems, which may equal other patients' numbers; pass "
     "--patient-system URL with the system of the record number"
@@ -110,43 +114,66 @@ class FhirStage:
         """Every type of link between two Patient resources states that they are one person."""
         position, patient, interval, links = version
         source, system = self._source, self._source.contract.patient_system
+
+        def create_link(reference: str | None, number: str, *same_numbers: str) -> Link:
+            key = (
+                reference and f"{source.contract.key_prefix}/Patient/{_get_resource_id(reference)}"
+            )
+            return Link(source.name, key, number, same_numbers, *interval, "", position)
+
+        if links and patient.id:
+            latest = [item.patient for item in _list_latest(self._list_versions(patient.id))]
+            if patient in latest and any(other.link != patient.link for other in latest):
+                yield BadRow(position, _UNORDERED_LINK_REASON, is_uncertain=True)
+                return
         number, same_numbers = self._identify_patient(patient), []
         for link, other in links:
             other_number = self._identify_patient(other)
             if not is_own_url(link.other.reference, source):
                 yield BadRow(position, _OTHER_SERVER_REASON, is_uncertain=True)
-            elif not (number and other_number):
-                # A Patient of the run that never had a record number has no notes.
-                is_in_run = other_number or (other.id and self._list_versions(other.id))
-                if (
-                    is_in_run
-                    and system
-                    and not list_identifiers(other if number else patient, system)
-                ):
-                    continue
+            elif number and other_number:
+                if system or _has_same_form(patient, other):
+                    same_numbers.append(other_number)
+                else:
+                    yield BadRow(position, _OTHER_FORM_REASON, is_uncertain=True)
+            elif not self._lacks_number(unnumbered := patient if other_number else other):
                 reason = (
                     "a linked Patient has no identifier; include it, and check --patient-system"
                 )
                 yield BadRow(position, reason, link.type in ("replaces", "replaced-by"))
-            elif not (system or _has_same_form(patient, other)):
-                yield BadRow(position, _OTHER_FORM_REASON, is_uncertain=True)
-            else:
-                same_numbers.append(other_number)
+            elif known_number := number or other_number:
+                # An earlier run may have seen a number for that id, about which the merge asks.
+                link_record = create_link(unnumbered.id, known_number)
+                link_record.min_version, link_record.max_version = NO_INTERVAL
+                yield link_record
         if number is None:
             return
-        if same_numbers or patient.id:
-            key = patient.id and f"{source.contract.key_prefix}/Patient/{patient.id}"
-            yield Link(source.name, key, number, tuple(same_numbers), *interval, "", position)
-        for old in list_old_numbers(patient, system):
-            if not (system or _has_same_form(patient, Patient(identifier=(old,)))):
-                yield BadRow(position, _OTHER_FORM_REASON, is_uncertain=True)
-            elif old.value and old.value != number:
-                yield Link(source.name, None, number, (old.value,), position=position)
+        old_identifiers = list_old_numbers(patient, system)
+        if system or all(
+            _has_same_form(patient, Patient(identifier=(i,))) for i in old_identifiers
+        ):
+            old_numbers = [
+                item.value for item in old_identifiers if item.value and item.value != number
+            ]
+            yield create_link(patient.id, number, *same_numbers, *old_numbers)
+            # If a later version drops an old number, the two numbers of this id are a question.
+            yield from (create_link(patient.id, old_number) for old_number in old_numbers)
+        else:
+            yield BadRow(position, _OTHER_FORM_REASON, is_uncertain=True)
+
+    def _lacks_number(self, patient: Patient) -> bool:
+        """Whether the run has this Patient, and no version of it has a record number."""
+        system, versions = (
+            self._source.contract.patient_system,
+            self._list_versions(patient.id or ""),
+        )
+        return bool(versions) and not any(list_identifiers(v.patient, system) for v in versions)
 
 
-def _get_resource_id(reference: str) -> bytes:
+def _get_resource_id(reference: str) -> str:
+    """SQLite rejects the lone surrogates of invalid text."""
     text = reference.partition("/_history/")[0].rpartition("/")[2]
-    return text.encode(errors="surrogatepass")
+    return text.encode(errors="backslashreplace").decode()
 
 
 def _list_latest(versions: list[PatientVersion]) -> list[PatientVersion]:
