@@ -31,8 +31,8 @@ from benchmarks.learning.default_consortium import (
 from benchmarks.learning.process_walk import ProcessWalk, create_training_settings
 from parallax_walk.model.pinning import pin_model
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.notes.formats.rows import ReadOptions
 from parallax_walk.notes.prepare import StoreOptions, prepare_notes
+from parallax_walk.notes.readers.options import ReadOptions
 from parallax_walk.notes.store import NoteStore
 from parallax_walk.workers.allocator import configure_allocator
 

@@ -19,8 +19,8 @@ import torch
 
 from parallax_walk.model.pinning import pin_model
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.notes.formats.rows import ReadOptions
 from parallax_walk.notes.prepare import StoreOptions, prepare_notes
+from parallax_walk.notes.readers.options import ReadOptions
 from parallax_walk.notes.store import NoteStore
 from parallax_walk.training.privacy import survey
 from parallax_walk.training.privacy.layout import StepPlan

@@ -4,18 +4,22 @@ import os
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 from typer.testing import CliRunner
 
+from parallax_walk.admin.notes_check import find_notes_problem
 from parallax_walk.cli.data import data_app
+from parallax_walk.config.loading import load_node_config
 from parallax_walk.errors import ConfigurationError, StorageError
-from parallax_walk.notes import withdrawal_list, writer
+from parallax_walk.notes import site_store
 from parallax_walk.notes.removal import remove_notes
+from parallax_walk.notes.store import writer
 from tests.notes.note_files import (
     open_prepared,
     read_all_notes,
+    read_directory_bytes,
     run_data_command,
     run_prepare,
     run_remove,
@@ -114,7 +118,7 @@ def test_concurrent_removals_wait_for_each_other_and_for_a_visit(tmp_path, runni
 
 
 def test_node_does_not_wait_for_a_long_import(tmp_path, running_node, monkeypatch):
-    monkeypatch.setattr(withdrawal_list, "NODE_LOCK_TIMEOUT_S", 0)
+    monkeypatch.setattr(site_store, "NODE_LOCK_TIMEOUT_S", 0)
     run_prepare(tmp_path, "a.csv", None, output="other")
     run_remove(tmp_path, "--patient=eAbC3")
     (tmp_path / "privacy-budget.withdrawals.sqlite").unlink()
@@ -132,7 +136,7 @@ def test_backup_is_restored_beside_the_log_of_an_interrupted_import(
 ):
     backup_revisions = (tmp_path / "out/notes.sqlite-revisions").read_bytes()
     copy_backup_files(tmp_path / "out", tmp_path / "backup/out")
-    prepare_export(tmp_path, b"mrn,note_id,text\n4,4," + b"long " * 20_000)
+    prepare_export(tmp_path, b"mrn,note_id,text\n4,4," + b"long " * 20_000 + b"\n")
     monkeypatch.setattr(writer.StoreWriter, "checkpoint_database", lambda _: None)
     prepare_export(tmp_path, NIGHT)
     subprocess.run(["cp", "-r", tmp_path / "out", tmp_path / "interrupted"], check=True)
@@ -199,7 +203,8 @@ def test_removal_from_a_directory_that_the_site_has_never_used_asks(volumes, mon
     if answer == "erase":
         run_data_command("erase", old / "out", "--config", site / "node.toml")
     elif answer == "move":
-        shutil.move(old / "privacy-budget.withdrawals.sqlite", new)
+        for path in old.glob("privacy-budget.withdrawals.*"):
+            shutil.move(path, new)
     else:
         os.unlink(str(error.value).rpartition("the link ")[2])
     notes = read_training_notes(open_site_notes(site, new / "out"))
@@ -220,11 +225,69 @@ def test_other_user_creates_no_list_that_the_node_cannot_open(volumes, monkeypat
     assert [path.name for path in site.iterdir()] == ["node.toml"]
 
 
-@pytest.mark.xfail(strict=True, reason="no file that the node reads names the first volume")
-def test_removal_by_another_user_holds_under_another_parent(volumes, monkeypatch):
+def test_removal_by_another_user_exits_3_until_it_reaches_the_site(volumes, monkeypatch):
     site, old, new = volumes
-    run_remove(old, "--patient=eAbC3")
-    monkeypatch.setenv("XDG_STATE_HOME", str(site / "state"))
+    with monkeypatch.context() as other_user:
+        other_user.setattr(os, "geteuid", lambda: old.stat().st_uid + 1)
+        other_user.setenv("XDG_STATE_HOME", str(old / "state"))
+        result = CliRunner().invoke(data_app, ["remove", f"{old}/out", "--patient=eAbC3"])
+        assert result.exit_code == 3 and "--config" in result.stderr
+        assert b"<withdrawn>" not in read_directory_bytes(old / "out")
+        (site / "node.toml").write_text(f'site_id = "a"\n[notes]\ndirectory = "{old}/out"\n')
+        assert run_remove(old, "--patient=eAbC3", "--config", site / "node.toml")["error"] is None
     prepare_export(new)
-    with suppress(ConfigurationError):
-        assert read_training_notes(open_site_notes(site, new / "out")) == ["<kept>"]
+    assert read_training_notes(open_site_notes(site, new / "out")) == ["<kept>"]
+
+
+def test_removal_by_the_owner_that_finds_no_site_names_its_limit(volumes):
+    report = run_remove(volumes[1], "--patient=eAbC3")
+    assert report["error"] is None and "--config" in report["hints"][0]
+
+
+def restore_site_after_a_removal(site, has_earlier_removal):
+    prepare_export(site, EXPORT + b"3,3,<third>\n" * has_earlier_removal)
+    if has_earlier_removal:
+        run_remove(site, "--patient=3")
+    backup = shutil.copytree(site, site.with_name("backup"), symlinks=True)
+    run_remove(site, "--patient=eAbC3")
+    shutil.rmtree(site)
+    shutil.copytree(backup, site, symlinks=True)
+
+
+@pytest.mark.parametrize("has_earlier_removal", [False, True])
+@pytest.mark.parametrize("reader", ["node", "command"])
+def test_removal_holds_after_the_whole_site_is_restored(
+    volumes, monkeypatch, has_earlier_removal, reader
+):
+    restore_site_after_a_removal(site := volumes[0], has_earlier_removal)
+    if reader == "node":
+        monkeypatch.setenv("XDG_STATE_HOME", str(site / "state"))
+        assert read_training_notes(open_site_notes(site, "out")) == ["<kept>"]
+    assert run_data_command("erase", site / "out")["error"] is None
+    assert b"<withdrawn>" not in read_directory_bytes(site / "out")
+
+
+@pytest.mark.parametrize("has_earlier_removal", [False, True])
+def test_restore_that_leaves_no_later_list_is_reported_until_it_is_confirmed(
+    volumes, monkeypatch, caplog, has_earlier_removal
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str((site := volumes[0]) / "state"))
+    restore_site_after_a_removal(site, has_earlier_removal)
+    notes, config = open_site_notes(site, "out"), load_node_config(site / "node.toml").notes
+    assert "--confirm-restore" in caplog.text
+    assert "--confirm-restore" in run_prepare(site, "a.csv", NIGHT)["notices"][0]
+    run_remove(site, "--patient=eAbC3")
+    assert "--confirm-restore" in run_data_command("erase", site / "out")["error"]
+    assert "--confirm-restore" in find_notes_problem(config, notes)[1]
+    for options in (["--confirm-restore"], []):
+        assert run_data_command("erase", site / "out", *options)["error"] is None
+
+
+def test_node_resets_no_log_while_a_command_has_the_directory(tmp_path, running_node, monkeypatch):
+    monkeypatch.setattr(writer.StoreWriter, "checkpoint_database", lambda _: None)
+    prepare_export(tmp_path, NIGHT)
+    with writer.hold_directory_lock(tmp_path / "out", timeout_s=0):
+        assert "<new>" in read_training_notes(running_node)
+        assert (tmp_path / "out/notes.sqlite-wal").stat().st_size > 0
+    read_training_notes(running_node)
+    assert (tmp_path / "out/notes.sqlite-wal").stat().st_size == 0

@@ -5,25 +5,34 @@ import shutil
 import pytest
 
 from tests.notes.note_files import (
-    encode_rows,
     list_units,
     read_all_notes,
     run_data_command,
     run_remove,
     run_unanswered,
 )
-from tests.notes.test_nightly_exports import HEADER, prepare_rows
-from tests.notes.test_uncertain_identity import NO_HELD_OUT, TWO_PATIENTS
-
-
-@pytest.mark.parametrize(
-    "row", [(1, 7, "x", "unsigned"), (1, 7, "", "entered-in-error"), (1, 7, "", "final")]
+from tests.notes.note_rows import (
+    NO_HELD_OUT,
+    OTHER,
+    SAME,
+    TWO_PATIENTS,
+    VOID,
+    link_numbers,
+    prepare_rows,
+    store_rows,
 )
-def test_any_row_shows_that_the_old_number_is_in_use(tmp_path, row):
-    header, options = (*HEADER, "state"), ["--status-column=state", "--draft-status=unsigned"]
-    prepare_rows(tmp_path, *TWO_PATIENTS, options=NO_HELD_OUT)
-    prepare_rows(tmp_path, (9, 1, "a", "final"), row, header=header, options=options + NO_HELD_OUT)
-    assert list_units(tmp_path) == [["a"], ["b"], ["c", "d"]]
+
+
+@pytest.mark.parametrize("target", [2, 9])
+@pytest.mark.parametrize("row", [(1, 7, "x", "unsigned"), (1, 7, "", VOID), (1, 7, "", "final")])
+def test_partial_move_asks_whatever_else_the_run_has(tmp_path, row, target):
+    options = ["--draft-status=unsigned", *NO_HELD_OUT]
+    store_rows(tmp_path, *TWO_PATIENTS, options=options)
+    assert "--moved-notes" in prepare_rows(tmp_path, (target, 1, "a"), row)["error"]
+    assert list_units(tmp_path) == [["a", "b"], ["c", "d"]]
+    store_rows(tmp_path, (target, 1, "a"), row, options=OTHER)
+    expected_units = ["acd", "b"] if target == 2 else ["a", "b", "cd"]
+    assert list_units(tmp_path) == list(map(list, expected_units))
 
 
 def test_answer_about_one_move_does_not_decide_the_next(tmp_path):
@@ -44,7 +53,7 @@ def test_backup_with_a_misfiled_note_loses_only_the_removed_patient(
     prepare_rows(tmp_path, *TWO_PATIENTS, options=NO_HELD_OUT)
     shutil.copytree(tmp_path / "out", tmp_path / "backup")
     rows = [(target, 1, "a"), *TWO_PATIENTS[1:]]
-    prepare_rows(tmp_path, *rows)
+    store_rows(tmp_path, *rows, options=OTHER)
     run_remove(tmp_path, f"--patient={removed_patient}")
     shutil.rmtree(tmp_path / "out")
     shutil.move(tmp_path / "backup", tmp_path / "out")
@@ -73,18 +82,21 @@ def test_patient_who_may_be_a_removed_one_is_unused_until_an_import_asks(
     assert read_all_notes(elsewhere) == ["c", *expected_notes]
 
 
-@pytest.mark.parametrize("row", [(2, 1, "a"), (1, 3, "c")])
-def test_only_note_of_a_patient_does_not_withdraw_a_known_patient_unasked(tmp_path, row):
-    prepare_rows(tmp_path, (1, 1, "a"), (2, 3, "c"))
+def test_only_note_of_a_patient_does_not_withdraw_a_known_patient_unasked(tmp_path):
+    store_rows(tmp_path, (1, 1, "a"), (2, 3, "c"))
     run_remove(tmp_path, "--patient=1")
-    assert "--moved-notes" in prepare_rows(tmp_path, row)["error"]
+    assert "--moved-notes" in prepare_rows(tmp_path, (2, 1, "a"))["error"]
+    assert store_rows(tmp_path, (1, 3, "c"))["removed_count"] == 1
+    assert "--moved-notes" in prepare_rows(tmp_path, (2, 4, "d"))["error"]
+    store_rows(tmp_path, (2, 4, "d"), options=OTHER)
+    assert read_all_notes(tmp_path) == ["d"]
 
 
 @pytest.mark.parametrize(
     ("answer", "expected_units"),
     [("same-patient", [["a", "b", "c"]]), ("other-patient", [["a", "c"], ["b"]])],
 )
-def test_new_note_reopens_a_merge_that_rests_on_one_note(tmp_path, answer, expected_units):
+def test_new_note_under_a_number_whose_notes_have_moved_asks(tmp_path, answer, expected_units):
     prepare_rows(tmp_path, (1, 1, "a"), (2, 3, "c"), options=NO_HELD_OUT)
     prepare_rows(tmp_path, (2, 1, "a"))
     assert "--moved-notes" in prepare_rows(tmp_path, (1, 2, "b"))["error"]
@@ -94,14 +106,14 @@ def test_new_note_reopens_a_merge_that_rests_on_one_note(tmp_path, answer, expec
 
 def refile_only_note(directory):
     prepare_rows(directory, (1, 1, "a"), (2, 3, "c"), (3, 4, "d"), options=NO_HELD_OUT)
-    assert prepare_rows(directory, (2, 1, "a"))["merged_patient_count"] == 1
+    assert store_rows(directory, (2, 1, "a"))["merged_patient_count"] == 0
 
 
 @pytest.mark.parametrize(
     ("patient_id", "answer", "expected_notes"),
-    [(1, "other-patient", ["a", "c"]), (2, "other-patient", ["b"]), (1, "same-patient", [])],
+    [(1, "other-patient", ["a", "c"]), (1, "same-patient", [])],
 )
-def test_removal_asks_about_a_merge_that_rests_on_one_note(
+def test_removal_withholds_the_number_that_has_a_former_note(
     tmp_path, patient_id, answer, expected_notes
 ):
     refile_only_note(tmp_path)
@@ -109,7 +121,7 @@ def test_removal_asks_about_a_merge_that_rests_on_one_note(
     requests = (f"--patient={patient_id}", "--patient=3")
     report = run_remove(tmp_path, *requests)
     assert report["unanswered"] == ["patient 1"] and "--moved-notes" in report["error"]
-    assert read_all_notes(tmp_path) == ["a", "c"]
+    assert (read_all_notes(tmp_path), report["suspended_note_count"]) == ([], 2)
     for options in ([f"--moved-notes={answer}"], []):
         assert run_remove(tmp_path, *requests, *options)["error"] is None
     for directory in (tmp_path, tmp_path / "backup"):
@@ -117,32 +129,51 @@ def test_removal_asks_about_a_merge_that_rests_on_one_note(
         assert read_all_notes(directory) == expected_notes
 
 
-def test_new_directory_keeps_a_merge_unconfirmed(tmp_path):
+def test_new_directory_keeps_a_move_in_doubt(tmp_path):
     refile_only_note(tmp_path)
-    run_unanswered(tmp_path, "a.csv", None, output="new")
+    store_rows(tmp_path, (2, 1, "a"), output="new")
     assert run_data_command("remove", tmp_path / "new", "--patient=1")["unanswered"]
+
+
+def test_refiled_notes_merge_no_patients(tmp_path):
+    store_rows(tmp_path, *TWO_PATIENTS, options=NO_HELD_OUT)
+    store_rows(tmp_path, (2, 1, "a"), (2, 2, "b"))
+    store_rows(tmp_path, (1, 5, "own"), options=OTHER)
+    assert run_remove(tmp_path, "--patient=1")["error"] is None
+    assert read_all_notes(tmp_path) == list("abcd")
+
+
+def test_removal_follows_a_chain_of_numbers_without_notes(tmp_path):
+    store_rows(tmp_path, (1, 1, "a"), (4, 4, "other"))
+    for rows in ([(2, 1, "a"), (2, 2, "b")], [(2, 1, "", VOID)], [(3, 2, "b")]):
+        store_rows(tmp_path, *rows)
+    assert run_remove(tmp_path, "--patient=1")["suspended_note_count"] == 1
+    assert run_remove(tmp_path, "--patient=1", *SAME)["removed_count"] == 1
+    assert read_all_notes(tmp_path) == ["other"]
 
 
 def test_answer_about_a_move_merges_no_patients_with_a_template(tmp_path):
     prepare_rows(tmp_path, *TWO_PATIENTS, (3, 5, "template"), options=NO_HELD_OUT)
     rows, options = [(9, 1, "a"), (4, 6, "template")], ["--moved-notes=same-patient", *NO_HELD_OUT]
-    assert "--same-text" in prepare_rows(tmp_path, *rows, options=options)["error"]
-    prepare_rows(tmp_path, *rows, options=[*options, "--same-text=other-patient"])
+    store_rows(tmp_path, *rows, options=options)
     assert list_units(tmp_path) == [["a", "b"], ["c", "d"], ["template"], ["template"]]
 
 
 def test_answer_about_templates_decides_no_move(tmp_path):
     options = ["--same-text=other-patient", *NO_HELD_OUT]
-    prepare_rows(tmp_path, *TWO_PATIENTS, (3, 5, "e"), (4, "", "x"), (4, "", "y"), options=options)
-    assert prepare_rows(tmp_path, (7, 5, "e"), options=options)["merged_patient_count"] == 1
+    store_rows(tmp_path, *TWO_PATIENTS, options=options)
+    store_rows(tmp_path, (4, "", "x"), (4, "", "y"), options=options)
     for rows in ([(8, 1, "a")], [(9, "", "x"), (9, "", "y")]):
         assert "--moved-notes" in prepare_rows(tmp_path, *rows, options=options)["error"]
 
 
 def test_question_names_every_move_that_its_answer_decides(tmp_path):
-    prepare_rows(tmp_path, *TWO_PATIENTS, (3, 5, "e"))
-    error = prepare_rows(tmp_path, (7, 1, "a"), (8, 3, "c"), (9, 5, "e"))["error"]
-    assert all(f"line {number}" in error for number in (2, 3, 4))
+    store_rows(tmp_path, *TWO_PATIENTS, (3, 5, "e"))
+    rows = [(7, 1, "a"), (8, 3, "c"), (9, 5, "e")]
+    error = prepare_rows(tmp_path, *rows)["error"]
+    assert [f"line {number}" in error for number in (2, 3, 4)] == [True, True, False]
+    assert store_rows(tmp_path, *rows, options=SAME)["merged_patient_count"] == 2
+    assert run_remove(tmp_path, "--patient=3")["removed_count"] == 0
 
 
 def test_backup_keeps_a_note_that_was_misfiled_repeatedly(tmp_path):
@@ -150,16 +181,15 @@ def test_backup_keeps_a_note_that_was_misfiled_repeatedly(tmp_path):
     shutil.copytree(tmp_path / "out", tmp_path / "backup/out")
     for directory in (tmp_path, tmp_path / "backup"):
         for patient_id in (2, 3, 4):
-            assert prepare_rows(directory, (patient_id, 1, "a"))["error"] is None
+            store_rows(directory, (patient_id, 1, "a"), options=OTHER * (directory == tmp_path))
         run_remove(directory, "--patient=3")
         assert read_all_notes(directory) == ["a", "b", "c", "d", "f"]
 
 
-def test_templates_under_other_identifiers_merge_no_patients_unasked(tmp_path):
+def test_templates_under_other_identifiers_merge_no_patients(tmp_path):
     prepare_rows(tmp_path, *TWO_PATIENTS)
     rows = [(2, 5, "a"), (2, 6, "b")]
-    assert "--same-text" in prepare_rows(tmp_path, *rows)["error"]
-    prepare_rows(tmp_path, *rows, options=["--same-text=other-patient"])
+    store_rows(tmp_path, *rows)
     assert list_units(tmp_path) == [["a", "b"], ["a", "b", "c", "d"]]
 
 
@@ -175,7 +205,9 @@ def test_texts_of_removed_notes_withdraw_no_other_patient(tmp_path):
 @pytest.mark.parametrize(
     ("answer", "expected_notes"), [("other-patient", ["b"]), ("same-patient", [])]
 )
-def test_number_that_only_a_merge_withdrew_is_asked_about(tmp_path, answer, expected_notes):
+def test_number_whose_note_has_reached_a_removed_patient_is_asked_about(
+    tmp_path, answer, expected_notes
+):
     refile_only_note(tmp_path)
     run_remove(tmp_path, "--patient=3")
     assert prepare_rows(tmp_path, (3, 1, "a"), (3, 3, "c"))["removed_count"] == 2
@@ -197,10 +229,12 @@ def test_undone_merge_gives_each_note_its_latest_number(
     tmp_path, rows, removed_patient, expected_notes
 ):
     refile_only_note(tmp_path)
+    link_numbers(tmp_path, 1, 2)
+    for version, row in enumerate(rows, 1):
+        assert prepare_rows(tmp_path, (*row, "final", version))["error"] is None
     shutil.copytree(tmp_path / "out", tmp_path / "backup/out")
-    for row in rows:
-        assert prepare_rows(tmp_path, row)["error"] is None
-    run_remove(tmp_path, f"--patient={removed_patient}", "--moved-notes=other-patient")
+    link_numbers(tmp_path, 1, 2, "--different")
+    run_remove(tmp_path, f"--patient={removed_patient}")
     run_data_command("erase", tmp_path / "backup/out")
     assert read_all_notes(tmp_path) == read_all_notes(tmp_path / "backup") == expected_notes
 
@@ -218,22 +252,20 @@ def test_removal_in_another_directory_confirms_no_merge(tmp_path, answer, expect
     assert read_all_notes(tmp_path) == expected_notes
 
 
-@pytest.mark.parametrize("is_removed", [False, True])
-def test_same_patient_answer_decides_no_later_template(tmp_path, is_removed):
-    rows = [(1, "", "a"), (2, "", "template"), (3, "", "c")]
-    prepare_rows(tmp_path, *rows, options=NO_HELD_OUT)
-    prepare_rows(tmp_path, (9, "", "a"), options=["--same-text=same-patient"])
-    if is_removed:
-        run_remove(tmp_path, "--patient=2")
+def test_same_patient_answer_decides_no_later_template(tmp_path):
+    store_rows(tmp_path, (1, "", "a"), (1, "", "b"), (2, "", "template"), (3, "", "c"))
+    store_rows(tmp_path, (9, "", "a"), (9, "", "b"), options=["--same-text=same-patient"])
+    run_remove(tmp_path, "--patient=2")
     assert "--same-text" in prepare_rows(tmp_path, (3, "", "template"))["error"]
-    prepare_rows(tmp_path, (3, "", "template"), options=["--same-text=other-patient"])
-    assert prepare_rows(tmp_path, (3, "", "a"))["error"] is None
-    assert ["a", "c", "template"] in list_units(tmp_path)
+    store_rows(tmp_path, (3, "", "template"), options=["--same-text=other-patient"])
+    store_rows(tmp_path, (3, "", "a"))
+    assert list_units(tmp_path) == [["a", "b"], ["a", "c", "template"]]
 
 
-def test_question_names_every_equal_text_that_its_answer_decides(tmp_path):
-    prepare_rows(tmp_path, (1, "", "a"), (2, "", "b"))
-    error = prepare_rows(tmp_path, (8, "", "a"), (9, "", "b"))["error"]
+def test_question_names_every_pair_of_equal_texts_whichever_runs_have_them(tmp_path):
+    store_rows(tmp_path, *((number, "", text) for number, _, text in TWO_PATIENTS))
+    store_rows(tmp_path, (8, "", "a"), (9, "", "c"))
+    error = prepare_rows(tmp_path, (8, "", "b"), (9, "", "d"))["error"]
     assert "line 2" in error and "line 3" in error
 
 
@@ -241,7 +273,7 @@ def test_few_texts_of_a_removed_patient_withdraw_nobody_unasked(tmp_path):
     prepare_rows(tmp_path, *((1, "", text) for text in "abcde"))
     run_remove(tmp_path, "--patient=1")
     assert "--same-text" in prepare_rows(tmp_path, (8, "", "a"), (8, "", "b"))["error"]
-    assert prepare_rows(tmp_path, *((9, "", text) for text in "abcde"))["error"] is None
+    assert "--same-text" in prepare_rows(tmp_path, *((9, "", text) for text in "abcde"))["error"]
     assert read_all_notes(tmp_path) == []
 
 
@@ -250,7 +282,8 @@ def test_changed_number_beside_a_misfiled_note_asks(tmp_path, moved_count):
     prepare_rows(tmp_path, *TWO_PATIENTS, (1, 5, "misfiled"), options=NO_HELD_OUT)
     rows = [(2, 5, "misfiled"), *[(9, 1, "a"), (9, 2, "b")][:moved_count]]
     error = prepare_rows(tmp_path, *rows)["error"]
-    assert "line 3" in error and "1 move(s)" in error
+    assert "line 2" in error and "2 case(s)" in error and "data link" in error
+    link_numbers(tmp_path, 1, 2, "--different")
     prepare_rows(tmp_path, *rows, options=["--moved-notes=same-patient"])
     assert list_units(tmp_path) == [["a", "b"], ["c", "d", "misfiled"]]
     assert run_remove(tmp_path, "--patient=1")["removed_count"] == 2
@@ -264,13 +297,13 @@ def test_merge_keeps_equal_texts_with_different_identifiers(tmp_path):
 
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_earlier_versions_of_removed_notes_withdraw_nobody(tmp_path, is_replaced):
-    rows = [(2, 1, "a", 2), (2, 2, "b", 2), (1, 1, "a", 1), (1, 2, "b", 1), (1, 3, "c", 1)]
-    settings = {"header": (*HEADER, "changed"), "options": ["--version-column=changed"]}
-    prepare_rows(tmp_path, *rows, **settings)
+    rows = [(number, text, text, "final", number) for number in (2, 1) for text in "ab"]
+    rows.append((1, "c", "c", "final", 1))
+    store_rows(tmp_path, *rows, options=OTHER)
     run_remove(tmp_path, "--patient=2")
     if is_replaced:
         shutil.rmtree(tmp_path / "out")
-    assert prepare_rows(tmp_path, *rows[0 if is_replaced else 2 :], **settings)["error"] is None
+    store_rows(tmp_path, *rows[0 if is_replaced else 2 :])
     assert read_all_notes(tmp_path) == ["c"]
 
 
@@ -289,35 +322,39 @@ def test_answer_about_a_template_decides_no_copy_of_several_texts(tmp_path, is_r
 
 
 @pytest.mark.parametrize("has_note_ids", [False, True])
-@pytest.mark.parametrize(("numbers", "expected_notes"), [("992", ["c"]), ("912", ["a", "c"])])
-def test_new_directory_follows_a_changed_number(tmp_path, has_note_ids, numbers, expected_notes):
+@pytest.mark.parametrize(
+    ("numbers", "answer", "expected_notes"), [("992", SAME, ["c"]), ("912", OTHER, ["a", "c"])]
+)
+def test_new_directory_follows_a_changed_number(
+    tmp_path, has_note_ids, numbers, answer, expected_notes
+):
     for output, patient_ids in (("old", "112"), ("out", numbers)):
         pairs = zip(patient_ids, "abc", strict=True)
         rows = [(patient_id, text * has_note_ids, text) for patient_id, text in pairs]
-        content = encode_rows(HEADER, *rows)
-        assert not run_unanswered(tmp_path, "a.csv", content, *NO_HELD_OUT, output=output)["error"]
-    assert run_remove(tmp_path, "--patient=1")["error"] is None
+        store_rows(tmp_path, *rows, options=NO_HELD_OUT + answer, output=output)
+    assert run_remove(tmp_path, "--patient=1", *answer)["error"] is None
     assert read_all_notes(tmp_path) == expected_notes
 
 
 def test_repeated_exports_keep_notes_that_were_misfiled_under_a_removed_patient(tmp_path):
-    (tmp_path / "exports").mkdir()
     nights = [[(1, 1, "a"), (1, 2, "b"), (1, 3, "c"), (2, 4, "d")], [(2, 2, "b"), (2, 3, "c")]]
-    for index, rows in enumerate(nights):
-        run_unanswered(tmp_path, f"exports/{index}.csv", encode_rows(HEADER, *rows), *NO_HELD_OUT)
+    for rows in nights:
+        store_rows(tmp_path, *rows, options=NO_HELD_OUT + OTHER)
     run_remove(tmp_path, "--patient=1")
-    assert run_unanswered(tmp_path, "exports", None)["error"] is None
-    assert "--moved-notes" in run_unanswered(tmp_path, "exports/0.csv", None)["error"]
+    for rows in (nights[0] + nights[1], nights[0]):
+        assert "--conflicts" in prepare_rows(tmp_path, *rows)["error"]
+    for options in (["--conflicts=keep-stored"], []):
+        store_rows(tmp_path, *nights[0], options=options)
     assert read_all_notes(tmp_path) == ["b", "c", "d"]
 
 
-def test_two_changes_of_a_number_in_one_run_need_no_note_identifiers(tmp_path):
-    (tmp_path / "exports").mkdir()
-    prepare_rows(tmp_path, (1, "", "a"), (1, "", "b"))
-    for number in (8, 9):
-        content = encode_rows(HEADER, (number, "", "a"), (number, "", "b"))
-        (tmp_path / f"exports/{number}.csv").write_bytes(content)
-    assert run_unanswered(tmp_path, "exports", None)["merged_patient_count"] == 2
+def test_two_changes_of_a_number_in_one_run_without_note_identifiers_need_links(tmp_path):
+    store_rows(tmp_path, (1, "", "a"), (1, "", "b"))
+    link_numbers(tmp_path, 1, 8)
+    rows = [(number, "", text) for number in (8, 9) for text in "ab"]
+    assert "--same-text" in prepare_rows(tmp_path, *rows)["error"]
+    link_numbers(tmp_path, 8, 9)
+    assert store_rows(tmp_path, *rows)["added_count"] == 0
     assert list_units(tmp_path) == [["a", "b"]]
 
 
@@ -340,14 +377,12 @@ def test_former_note_of_a_removed_patient_erases_nobody_unasked(tmp_path):
     assert "--moved-notes" in prepare_rows(tmp_path, (2, 1, "a"))["error"]
 
 
-def test_later_number_does_not_cancel_a_merge_into_a_removed_one(tmp_path):
-    (tmp_path / "exports").mkdir()
-    prepare_rows(tmp_path, *TWO_PATIENTS)
+def test_later_number_does_not_hide_a_move_to_a_removed_one(tmp_path):
+    store_rows(tmp_path, *TWO_PATIENTS)
     run_remove(tmp_path, "--patient=8")
-    for number in (8, 9):
-        content = encode_rows(HEADER, (number, 1, "a"), (number, 2, "b"))
-        (tmp_path / f"exports/{number}.csv").write_bytes(content)
-    assert run_unanswered(tmp_path, "exports", None)["error"] is None
+    rows = [(number, *row[1:], "final", number) for number in (8, 9) for row in TWO_PATIENTS[:2]]
+    assert "--moved-notes" in prepare_rows(tmp_path, *rows)["error"]
+    store_rows(tmp_path, *rows, options=SAME)
     assert read_all_notes(tmp_path) == ["c", "d"]
 
 
@@ -361,57 +396,53 @@ def test_later_number_does_not_cancel_a_merge_into_a_removed_one(tmp_path):
     ],
 )
 def test_further_change_of_a_number_without_note_identifiers_asks(tmp_path, nights):
-    (tmp_path / "exports").mkdir()
     prepare_rows(tmp_path, (2, "", "c"), (2, "", "d"), (1, "", "a"), (1, "", "b"))
-    for index, (number, texts) in enumerate(nights):
-        content = encode_rows(HEADER, *((number, "", text) for text in texts))
-        (tmp_path / f"exports/{index}.csv").write_bytes(content)
-    assert "--same-text" in run_unanswered(tmp_path, "exports", None)["error"]
-    run_unanswered(tmp_path, "exports", None, "--same-text=same-patient")
+    for number, texts in nights:
+        rows = [(number, "", text) for text in texts]
+        assert number == 1 or "--same-text" in prepare_rows(tmp_path, *rows)["error"]
+        store_rows(tmp_path, *rows, options=["--same-text=same-patient"])
     assert read_all_notes(tmp_path) == list("abcd")
     run_remove(tmp_path, f"--patient={number}")
     assert read_all_notes(tmp_path) == sorted(set("abcd") - set(texts))
 
 
-@pytest.mark.parametrize("old_name", ["1.csv", "3.csv"])
 @pytest.mark.parametrize(
-    ("answer", "expected_units"), [("same-patient", ["abcde"]), ("other-patient", ["ab", "abcde"])]
+    ("answer", "expected_units"), [(SAME, ["abcde"]), (OTHER, ["ab", "abcde"])]
 )
-def test_old_export_under_an_unknown_former_number_adds_no_unit(
-    tmp_path, old_name, answer, expected_units
-):
-    (tmp_path / "exports").mkdir()
-    prepare_rows(tmp_path, *((9, "", text) for text in "abcd"))
-    (tmp_path / "exports" / old_name).write_bytes(encode_rows(HEADER, (5, "", "a"), (5, "", "b")))
-    (tmp_path / "exports/2.csv").write_bytes(encode_rows(HEADER, (9, "", "e")))
-    assert "--same-text" in (run_unanswered(tmp_path, "exports", None)["error"] or "")
-    for options in ([f"--same-text={answer}"], []):
-        assert run_unanswered(tmp_path, "exports", None, *options)["error"] is None
+def test_old_export_under_an_unknown_former_number_adds_no_unit(tmp_path, answer, expected_units):
+    store_rows(tmp_path, *((9, "", text) for text in "abcd"))
+    rows = [(5, "", "a"), (5, "", "b"), (9, "", "e")]
+    assert "--same-text" in prepare_rows(tmp_path, *rows)["error"]
+    for options in (answer, []):
+        store_rows(tmp_path, *rows, options=options)
         assert list_units(tmp_path) == list(map(list, expected_units))
 
 
-def test_templates_of_two_patients_in_one_of_several_files_ask_nothing(tmp_path):
-    (tmp_path / "exports").mkdir()
-    prepare_rows(tmp_path, *((9, "", text) for text in "abc"))
+def test_two_texts_of_only_two_patients_ask_although_the_run_has_both(tmp_path):
+    store_rows(tmp_path, *((9, "", text) for text in "abc"))
     rows = [(5, "", "a"), (5, "", "b"), (9, "", "d")]
-    (tmp_path / "exports/1.csv").write_bytes(encode_rows(HEADER, *rows))
-    (tmp_path / "exports/2.csv").write_bytes(encode_rows(HEADER, (9, "", "e")))
-    assert run_unanswered(tmp_path, "exports", None)["error"] is None
-    assert list_units(tmp_path) == [list("ab"), list("abcde")]
+    assert "--moved-notes" in prepare_rows(tmp_path, *rows)["error"]
+    store_rows(tmp_path, *rows, options=OTHER)
+    assert list_units(tmp_path) == [list("ab"), list("abcd")]
 
 
-@pytest.mark.parametrize("note_count", [1, 2])
-@pytest.mark.parametrize("patient_count", [2, 3])
-def test_move_of_three_patients_to_one_number_asks(tmp_path, patient_count, note_count):
-    rows = [
-        (1 + index // note_count, index, f"text {index}")
-        for index in range(patient_count * note_count)
-    ]
-    prepare_rows(tmp_path, *rows, options=NO_HELD_OUT)
-    moved_rows = [(999, *row[1:]) for row in rows]
-    if patient_count == 3:
-        assert "placeholder" in (prepare_rows(tmp_path, *moved_rows)["error"] or "")
-        assert len(list_units(tmp_path)) == 3
-        prepare_rows(tmp_path, *moved_rows, options=["--moved-notes=same-patient", *NO_HELD_OUT])
-    assert prepare_rows(tmp_path, *moved_rows, options=NO_HELD_OUT)["error"] is None
-    assert len(list_units(tmp_path)) == 1
+def test_move_of_several_patients_to_a_placeholder_merges_none(tmp_path):
+    rows = [(1 + index // 2, index, f"text {index}") for index in range(6)]
+    store_rows(tmp_path, *rows, options=NO_HELD_OUT)
+    units = list_units(tmp_path)
+    store_rows(tmp_path, *((999, *row[1:], "final", 1) for row in rows))
+    assert "--moved-notes" in prepare_rows(tmp_path, (1, 7, "new"))["error"]
+    assert run_remove(tmp_path, "--patient=1")["removed_count"] == 0
+    store_rows(tmp_path, *((*row, "final", 2) for row in rows), options=OTHER)
+    assert list_units(tmp_path) == units[1:]
+
+
+@pytest.mark.parametrize(
+    ("policy", "expected_notes"), [("merge", ["c", "d"]), ("refile", list("acd"))]
+)
+def test_policy_decides_every_later_move_of_its_source(tmp_path, policy, expected_notes):
+    store_rows(tmp_path, *TWO_PATIENTS, options=[f"--moved-notes={policy}"])
+    store_rows(tmp_path, (9, 1, "a"))
+    assert run_remove(tmp_path, "--patient=1")["error"] is None
+    assert read_all_notes(tmp_path) == expected_notes
+    assert prepare_rows(tmp_path, (8, 3, "c"), options=["--moved-notes=ask"])["error"]

@@ -3,34 +3,31 @@
 import pytest
 
 from tests.notes.note_files import read_all_notes, read_splits, run_remove
-from tests.notes.test_nightly_exports import HEADER, prepare_resources, prepare_rows
+from tests.notes.note_rows import (
+    NO_HELD_OUT,
+    SAME,
+    VOID,
+    prepare_resources,
+    prepare_rows,
+    store_rows,
+)
 from tests.notes.test_retractions import REPLACEMENT, build_version
 
-RESTORE, VOID = "--restore-withdrawn", "entered-in-error"
+RESTORE = "--restore-withdrawn"
 
 
 def prepare_versions(directory, rows, *options):
-    options = [
-        "--status-column=state",
-        "--version-column=changed",
-        "--held-out-fraction=0",
-        *options,
-    ]
-    return prepare_rows(directory, *rows, header=(*HEADER, "state", "changed"), options=options)
+    return prepare_rows(directory, *rows, options=[*NO_HELD_OUT, *options])
 
 
-def test_templates_of_a_restored_patient_readmit_nobody_unasked(tmp_path):
-    prepare_rows(tmp_path, (1, 1, "a"), (1, 2, "b"))
+def test_templates_of_a_restored_patient_readmit_nobody(tmp_path):
+    store_rows(tmp_path, (1, 1, "a"), (1, 2, "b"))
     run_remove(tmp_path, "--patient=1", "--patient=2", "--patient=3")
-    prepare_rows(tmp_path, (2, 3, "a"), (2, 4, "a"), (3, 5, "a"), (3, 6, "b"))
-    report = prepare_rows(
-        tmp_path, (2, 3, "a"), (2, 4, "a"), options=[RESTORE, "--same-text=other-patient"]
-    )
-    assert (report["error"], report["merged_patient_count"]) == (None, 0)
-    assert (
-        "--moved-notes"
-        in prepare_rows(tmp_path, (3, 5, "a"), (3, 6, "b"), options=[RESTORE])["error"]
-    )
+    rows = [(2, 3, "a"), (2, 4, "a"), (3, 5, "a"), (3, 6, "b")]
+    for options in ([], [RESTORE]):
+        assert store_rows(tmp_path, *rows, options=options)["merged_patient_count"] == 0
+    assert store_rows(tmp_path, (1, 1, "a"), (1, 7, "new"))["withdrawn_count"] == 2
+    assert read_all_notes(tmp_path) == list("aaab")
 
 
 def test_restored_patient_takes_a_skipped_amendment_and_a_new_number(tmp_path):
@@ -47,17 +44,18 @@ def test_restored_patient_takes_a_skipped_amendment_and_a_new_number(tmp_path):
 
 def test_restoration_revives_no_replaced_document(tmp_path):
     resources = [build_version("a", 3), build_version("b", 2, id="2", **REPLACEMENT)]
-    for options in ([], [RESTORE]):
-        prepare_resources(tmp_path, *resources, options=options)
+    prepare_resources(tmp_path, *resources, options=["--deleted-notes=erase"])
+    assert "--deleted-notes" in prepare_resources(tmp_path, *resources, options=[RESTORE])["error"]
     assert read_all_notes(tmp_path) == ["b"]
 
 
-def test_repeated_retraction_without_a_version_asks_about_a_kept_note(tmp_path):
+def test_repeated_retraction_without_a_version_asks_unless_the_kept_row_follows(tmp_path):
     rows = [(1, 1, "a", "final", 1), (1, 1, "", VOID, ""), (1, 1, "b", "final", 3)]
-    for _ in range(2):
-        assert "--deleted-notes" in prepare_versions(tmp_path, rows)["error"]
-        prepare_versions(tmp_path, rows, "--deleted-notes=keep")
-        assert read_all_notes(tmp_path) == ["b"]
+    assert "--deleted-notes" in prepare_versions(tmp_path, rows)["error"]
+    for options in (["--deleted-notes=keep"], []):
+        store_rows(tmp_path, *rows, options=options)
+    assert "--deleted-notes" in prepare_versions(tmp_path, rows[:2])["error"]
+    assert read_all_notes(tmp_path) == ["b"]
 
 
 def test_retracted_note_hides_no_merge_in_a_new_directory(tmp_path):
@@ -65,7 +63,8 @@ def test_retracted_note_hides_no_merge_in_a_new_directory(tmp_path):
     prepare_versions(tmp_path, [*rows, (1, 4, "d", "final", 1)])
     (tmp_path / "out").rename(tmp_path / "old")
     prepare_versions(tmp_path, [*((2, *row[1:]) for row in rows), (2, 4, "", VOID, 2)])
-    assert run_remove(tmp_path, "--patient=1")["removed_count"] == 3
+    assert run_remove(tmp_path, "--patient=1")["suspended_note_count"] == 3
+    assert run_remove(tmp_path, "--patient=1", *SAME)["removed_count"] == 3
 
 
 def test_restoration_under_a_new_number_readmits_no_patient_with_its_templates(tmp_path):
@@ -118,10 +117,10 @@ def test_removed_template_sets_no_split_of_other_patients(tmp_path):
     numbers = {split: text.split()[1] for text, split in read_splits(tmp_path).items()}
     former, survivor = numbers["held_out"], numbers["training"]
     prepare_rows(tmp_path, (former, "", "template"))
-    prepare_rows(tmp_path, (survivor, "", "template"), (survivor, "", f"own {former}"))
+    store_rows(tmp_path, (survivor, "", "template"), (survivor, "", f"own {former}"), options=SAME)
     run_remove(tmp_path, f"--patient={survivor}")
     rows = [(mrn, "", text) for mrn in range(1000, 1100) for text in (f"new {mrn}", "template")]
-    prepare_rows(tmp_path, *rows)
+    store_rows(tmp_path, *rows)
     splits = {split for text, split in read_splits(tmp_path).items() if text.startswith("new")}
     assert splits == {"training", "held_out"}
 
@@ -132,8 +131,9 @@ def test_restored_note_without_an_identifier_keeps_its_split(tmp_path, split):
     prepare_rows(tmp_path, *rows)
     numbers = {split: text.split()[1] for text, split in read_splits(tmp_path).items()}
     former, survivor = numbers["held_out"], numbers["training"]
+    store_rows(tmp_path, (survivor, "", "third"))
     rows = [(survivor, "", f"{kind} {former}") for kind in "ab"]
-    assert prepare_rows(tmp_path, *rows)["withheld_note_count"] == 2
+    assert prepare_rows(tmp_path, *rows, options=SAME)["withheld_note_count"] == 2
     run_remove(tmp_path, f"--patient={survivor}")
     rows = [(numbers[split], "", text) for *_, text in rows]
     report = prepare_rows(tmp_path, *rows, options=[RESTORE])

@@ -3,7 +3,14 @@
 import pytest
 
 from tests.notes.note_files import build_document, encode_rows, read_all_notes, run_unanswered
-from tests.notes.test_nightly_exports import prepare_resources, prepare_rows
+from tests.notes.note_rows import (
+    NO_HELD_OUT,
+    SAME,
+    VOID,
+    prepare_resources,
+    prepare_rows,
+    store_rows,
+)
 
 RESTRICTED = {"securityLabel": [{"coding": [{"code": "R"}]}]}
 REPLACEMENT = {"relatesTo": [{"code": "replaces", "target": {"reference": "DocumentReference/1"}}]}
@@ -13,6 +20,11 @@ DELETION = {"request": {"method": "DELETE", "url": "DocumentReference/1"}}
 def build_version(text, day, **fields):
     meta, subject = {"lastUpdated": f"2026-01-0{day}"}, {"reference": "Patient/1"}
     return build_document(text, id="1", meta=meta, subject=subject) | fields
+
+
+def build_url_successor():
+    target = {"reference": "https://a.example/DocumentReference/1"}
+    return build_version("b", 2, id="2", relatesTo=[{"code": "replaces", "target": target}])
 
 
 def wrap_entries(*entries, **fields):
@@ -44,7 +56,7 @@ def test_json_retraction_may_omit_its_null_fields(tmp_path, names, omitted_indic
 )
 def test_replacement_does_not_depend_on_a_usable_successor(tmp_path, document):
     prepare_resources(tmp_path, build_document("a", id="1"))
-    prepare_resources(tmp_path, document, build_document("other"))
+    prepare_resources(tmp_path, document, build_document("other", id="3"))
     assert read_all_notes(tmp_path) == ["other"]
 
 
@@ -61,7 +73,7 @@ def test_superseded_text_that_shares_only_an_identifier_asks(tmp_path):
     prepare_resources(tmp_path, build_document("a", **fields))
     superseded = build_document("VOID a", status="superseded", **fields)
     assert "successor" in prepare_resources(tmp_path, superseded)["error"]
-    prepare_resources(tmp_path, superseded, build_document("b", **fields))
+    assert prepare_resources(tmp_path, superseded, build_document("b", **fields))["error"] is None
     assert read_all_notes(tmp_path) == ["b"]
 
 
@@ -109,9 +121,11 @@ def test_only_a_later_version_follows_a_deletion(tmp_path, bundle):
     assert read_all_notes(tmp_path) == ["b"]
 
 
-def test_history_is_read_with_its_newest_change_first(tmp_path):
+def test_position_of_an_undated_deletion_in_a_history_orders_nothing(tmp_path):
     entries = [{"resource": build_version("b", 3)}, DELETION, {"resource": build_version("a", 1)}]
-    prepare_resources(tmp_path, wrap_entries(*entries, type="history"))
+    history = wrap_entries(*entries, type="history")
+    assert "--deleted-notes" in prepare_resources(tmp_path, history)["error"]
+    prepare_resources(tmp_path, history, options=["--deleted-notes=keep"])
     assert read_all_notes(tmp_path) == ["b"]
 
 
@@ -134,7 +148,9 @@ def test_version_from_after_the_import_of_a_deletion_needs_no_answer(tmp_path):
 @pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["b"]), ("erase", [])])
 def test_repeated_deletion_keeps_a_recreated_document(tmp_path, answer, expected_notes):
     resources = [build_version("a", 1), wrap_entries(DELETION), build_version("b", 3)]
-    for start_index in (0, 0, 1):
+    assert "--deleted-notes" in prepare_resources(tmp_path, *resources)["error"]
+    prepare_resources(tmp_path, *resources, options=["--deleted-notes=keep"])
+    for start_index in (0, 1):
         assert prepare_resources(tmp_path, *resources[start_index:])["error"] is None
         assert read_all_notes(tmp_path) == ["b"]
     assert "--deleted-notes" in prepare_resources(tmp_path, resources[1])["error"]
@@ -146,17 +162,19 @@ def test_repeated_deletion_keeps_a_recreated_document(tmp_path, answer, expected
 def test_json_retraction_with_a_new_field_is_not_skipped(tmp_path):
     record = {"id": 1, "mrn": 1, "text": "a", "state": "final"}
     prepare_resources(tmp_path, record, options=["--note-id-column=id", "--status-column=state"])
-    assert prepare_resources(tmp_path, {"id": 7, "state": "ok", "data": []})["error"] is None
+    wrapper = {"id": 7, "state": "ok", "data": []}
+    assert "--current-status" in prepare_resources(tmp_path, wrapper)["error"]
     night = [record | {"id": 2, "text": "b"}, {"id": 1, "state": "entered-in-error", "reason": "x"}]
-    assert "retraction" in prepare_resources(tmp_path, *night)["error"]
-    prepare_resources(tmp_path, *night, options=["--ignore-other-columns"])
+    assert "--ignore-column" in prepare_resources(tmp_path, *night)["error"]
+    prepare_resources(tmp_path, *night, options=["--ignore-column=reason"])
     assert read_all_notes(tmp_path) == ["b"]
 
 
 @pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["b"]), ("erase", [])])
 def test_recreation_without_versions_asks(tmp_path, answer, expected_notes):
     first, second = (build_version(text, 1, meta={}) for text in "ab")
-    resources = [first, wrap_entries(DELETION), second]
+    prepare_resources(tmp_path, first)
+    resources = [wrap_entries(DELETION), second]
     assert "--deleted-notes" in prepare_resources(tmp_path, *resources)["error"]
     for _ in range(2):
         report = prepare_resources(tmp_path, *resources, options=[f"--deleted-notes={answer}"])
@@ -183,14 +201,16 @@ def test_version_after_a_retracted_row_without_one_asks(
     tmp_path, is_stored, answer, expected_notes
 ):
     def prepare_versions(versions, *options):
-        header = ("mrn", "note_id", "text", "state", "changed")
         rows = [
             (1, 1, f"<{item}>", "final" if item else "entered-in-error", item) for item in versions
         ]
-        options = ["--status-column=state", "--version-column=changed", *options]
-        return prepare_rows(tmp_path, *rows, header=header, options=options)
+        options = [*options]
+        return prepare_rows(tmp_path, *rows, options=options)
 
-    for versions in ([1, 2], [""], [1, 2]) if is_stored else ([""], [1, 2, ""], [1, 2]):
+    if not is_stored:
+        assert "--deleted-notes" in prepare_versions([1, 2, ""])["error"]
+        prepare_versions([1, 2, ""], "--deleted-notes=erase")
+    for versions in ([1, 2], [""], [1, 2]):
         assert prepare_versions(versions)["error"] is None
     assert "--deleted-notes" in prepare_versions([3])["error"]
     for options in ([f"--deleted-notes={answer}"], []):
@@ -221,73 +241,53 @@ def test_repeated_replacement_keeps_a_reinstated_document(tmp_path):
         build_version("a", 3),
         build_version("b", 3, id="2", status="entered-in-error", **REPLACEMENT),
     ]
-    for _ in range(2):
-        prepare_resources(tmp_path, *resources)
+    assert "--deleted-notes" in prepare_resources(tmp_path, *resources)["error"]
+    for options in (["--deleted-notes=keep"], []):
+        assert prepare_resources(tmp_path, *resources, options=options)["error"] is None
         assert read_all_notes(tmp_path) == ["a"]
     prepare_resources(tmp_path, build_version("c", 4, id="3", **REPLACEMENT))
     assert read_all_notes(tmp_path) == ["c"]
 
 
-@pytest.mark.parametrize(
-    ("host", "patient_id", "is_replaced"),
-    [
-        (None, 1, True),
-        (None, 2, False),
-        ("a.example", 2, True),
-        ("a.example:443", 2, True),
-        ("b.example", 1, False),
-    ],
-)
-def test_replacement_of_a_url_erases_only_a_local_document(tmp_path, host, patient_id, is_replaced):
-    prepare_resources(tmp_path, build_version("a", 3))
-    target = {"reference": "https://a.example/DocumentReference/1"}
-    successor = build_version("b", 2, id="2", relatesTo=[{"code": "replaces", "target": target}])
-    successor["subject"] = {"reference": f"Patient/{patient_id}"}
+@pytest.mark.parametrize("host", [None, "a.example", "a.example:443", "b.example"])
+def test_replacement_of_a_url_erases_only_a_document_of_the_declared_server(tmp_path, host):
+    prepare_resources(tmp_path, build_version("a", 1))
     url = host and f"https://{host}/DocumentReference/2"
-    bundle = wrap_entries({"resource": successor, "fullUrl": url})
-    assert (prepare_resources(tmp_path, bundle)["error"] is None) == is_replaced
-    prepare_resources(tmp_path, bundle, options=["--skip-bad-rows"])
-    assert read_all_notes(tmp_path) == ["a", "b"][is_replaced:]
+    bundle = wrap_entries({"resource": build_url_successor(), "fullUrl": url})
+    assert "--server-alias" in prepare_resources(tmp_path, bundle)["error"]
+    prepare_resources(tmp_path, bundle, options=["--server-alias=a.example"])
+    assert read_all_notes(tmp_path) == ["a" if host == "b.example" else "b"]
 
 
 @pytest.mark.parametrize(
-    ("patient_id", "answer", "expected_notes"),
-    [(1, None, ["b"]), (2, "--trust-note-ids", ["b"]), (2, "--skip-bad-rows", ["a", "b"])],
+    ("answer", "expected_notes"),
+    [("--server-alias=a.example", ["b"]), ("--skip-bad-rows", ["a", "b"])],
 )
-def test_replacement_of_a_url_keeps_out_no_later_document_of_another_patient(
-    tmp_path, patient_id, answer, expected_notes
-):
-    target = {"reference": "https://other.example/DocumentReference/1"}
-    successor = build_version("b", 1, id="2", relatesTo=[{"code": "replaces", "target": target}])
-    for _ in range(2):
-        prepare_resources(tmp_path, successor | {"subject": {"reference": f"Patient/{patient_id}"}})
-    document = build_version("a", 2)
-    if answer:
-        assert answer in prepare_resources(tmp_path, document)["error"]
-        prepare_resources(tmp_path, document, options=[answer])
-    assert prepare_resources(tmp_path, document)["error"] is None
+def test_replacement_of_a_url_keeps_out_no_later_document_unasked(tmp_path, answer, expected_notes):
+    assert answer.partition("=")[0] in prepare_resources(tmp_path, build_url_successor())["error"]
+    prepare_resources(tmp_path, build_url_successor(), options=[answer])
+    assert prepare_resources(tmp_path, build_version("a", 1))["error"] is None
     assert read_all_notes(tmp_path) == expected_notes
 
 
 @pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["signed"]), ("erase", [])])
 def test_first_version_after_a_retraction_of_an_unknown_note_asks(tmp_path, answer, expected_notes):
-    header = ("mrn", "note_id", "text", "state", "changed")
-    options = ["--status-column=state", "--version-column=changed"]
-    retractions = [(1, note_id, "", "entered-in-error", "") for note_id in (1, 2)]
-    prepare_rows(tmp_path, *retractions, header=header, options=options)
-    rows = [(1, 1, "signed", "final", 3), (1, 2, "wrong", "final", 1), retractions[1]]
-    assert "--deleted-notes" in prepare_rows(tmp_path, *rows, header=header)["error"]
+    store_rows(tmp_path, (1, 1, "", VOID))
+    assert "--deleted-notes" in prepare_rows(tmp_path, (1, 1, "signed", "final", 3))["error"]
     for options in ([f"--deleted-notes={answer}"], []):
-        assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
+        store_rows(tmp_path, (1, 1, "signed", "final", 3), options=options)
         assert read_all_notes(tmp_path) == expected_notes
 
 
 def test_earlier_retraction_without_an_identifier_keeps_a_later_version(tmp_path):
-    header = ("mrn", "text", "state", "changed")
-    options = ["--status-column=state", "--version-column=changed"]
-    for row in ((1, "a", "final", 3), (1, "a", "entered-in-error", 2)):
-        assert prepare_rows(tmp_path, row, header=header, options=options)["error"] is None
+    for row in ((1, "", "a", "final", 3), (1, "", "a", VOID, 2)):
+        store_rows(tmp_path, row)
     assert read_all_notes(tmp_path) == ["a"]
+
+
+def test_retraction_without_an_identifier_of_a_note_with_one_is_refused(tmp_path):
+    store_rows(tmp_path, (1, 1, "a"))
+    assert "data remove" in prepare_rows(tmp_path, (1, "", "a", VOID))["error"]
 
 
 @pytest.mark.parametrize("step", [1, -1])
@@ -303,17 +303,13 @@ def test_example_with_the_identifier_of_its_note_asks(tmp_path, step, answer, co
 
 @pytest.mark.parametrize(("answer", "added_count"), [("keep", 1), ("erase", 0)])
 def test_text_that_was_retracted_by_identifier_asks_without_one(tmp_path, answer, added_count):
-    header, options = ("mrn", "note_id", "text", "state"), ["--status-column=state"]
-    for row in ((1, 1, "a", "final"), (1, 1, "", "entered-in-error")):
-        prepare_rows(tmp_path, row, header=header, options=options)
-    record = {"mrn": 1, "text": "a"}
-    other_records = [{"mrn": 2, "text": text} for text in "ab"]
-    assert prepare_resources(tmp_path, *other_records)["added_count"] == 2
-    assert "--double-entries" in prepare_resources(tmp_path, record)["error"]
-    report = prepare_resources(tmp_path, record, options=[f"--double-entries={answer}"])
-    assert (report["error"], report["added_count"]) == (None, added_count)
-    report = prepare_resources(tmp_path, record)
-    assert (report["error"], report["added_count"]) == (None, 0)
+    for row in ((1, 1, "a"), (1, 1, "", VOID)):
+        store_rows(tmp_path, row)
+    assert store_rows(tmp_path, (2, "", "a"), (2, "", "b"))["added_count"] == 2
+    assert "--deleted-notes" in prepare_rows(tmp_path, (1, "", "a"))["error"]
+    report = store_rows(tmp_path, (1, "", "a"), options=[f"--deleted-notes={answer}"])
+    assert report["added_count"] == added_count
+    assert store_rows(tmp_path, (1, "", "a"))["added_count"] == 0
 
 
 def test_equal_subject_ids_of_two_servers_ask_once(tmp_path):
@@ -322,47 +318,45 @@ def test_equal_subject_ids_of_two_servers_ask_once(tmp_path):
         bundle = wrap_entries({"resource": document, "fullUrl": "https://a.example/Document/1"})
         return prepare_resources(tmp_path, bundle, options=options)["error"]
 
-    for reference in ("Patient/1", "https://a.example/Patient/1", "https://b.example/Patient/2"):
+    for reference in ("Patient/1", "https://a.example/Patient/1"):
         assert prepare_subject(reference) is None
     assert "another server" in (prepare_subject("https://b.example/Patient/1") or "")
-    for options in (["--moved-notes=same-patient"], []):
+    for options in (["--server-alias=b.example"], []):
         assert prepare_subject("https://b.example/Patient/1", *options) is None
 
 
 def test_repeated_retraction_erases_no_kept_copy_without_an_identifier(tmp_path):
-    header, options = ("mrn", "note_id", "text", "state"), ["--status-column=state"]
-    rows = [(1, 1, "a", "final"), (1, 1, "a", "entered-in-error")]
-    prepare_rows(tmp_path, *rows, header=header, options=options)
-    prepare_resources(tmp_path, {"mrn": 1, "text": "a"}, options=["--double-entries=keep"])
-    assert prepare_rows(tmp_path, *rows, header=header)["error"] is None
+    rows = [(1, 1, "a"), (1, 1, "a", VOID)]
+    store_rows(tmp_path, *rows)
+    store_rows(tmp_path, (1, "", "a"), options=["--deleted-notes=keep"])
+    store_rows(tmp_path, *rows)
     assert read_all_notes(tmp_path) == ["a"]
 
 
-def test_retraction_without_a_version_covers_its_text_in_the_same_file(tmp_path):
-    header = ("mrn", "note_id", "text", "state", "changed")
-    options = ["--status-column=state", "--version-column=changed"]
-    rows = [(1, 1, "b", "entered-in-error", ""), (1, 1, "a", "final", 1), (1, 1, "b", "final", 2)]
-    for _ in range(2):
-        assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
+def test_answer_to_erase_a_note_covers_no_later_version(tmp_path):
+    rows = [(1, 1, "b", VOID), (1, 1, "a", "final", 1), (1, 1, "b", "final", 2)]
+    assert "--deleted-notes" in prepare_rows(tmp_path, *rows)["error"]
+    for options in (["--deleted-notes=erase"], []):
+        store_rows(tmp_path, *rows, options=options)
     assert read_all_notes(tmp_path) == []
-    report = prepare_rows(tmp_path, *rows, (1, 1, "b", "final", 3), header=header)
-    assert "--deleted-notes" in report["error"]
+    assert "--deleted-notes" in prepare_rows(tmp_path, *rows, (1, 1, "b", "final", 3))["error"]
 
 
 def test_changed_number_in_a_replaced_directory_stores_each_text_once(tmp_path):
     for output, patient_id in (("old", 1), ("out", 1), ("out", 2)):
         content = encode_rows(("mrn", "text"), *((patient_id, text) for text in "abc"))
-        report = run_unanswered(tmp_path, "a.csv", content, output=output)
+        report = run_unanswered(tmp_path, "a.csv", content, *SAME, output=output)
     assert (report["merged_patient_count"], read_all_notes(tmp_path)) == (1, ["a", "b", "c"])
 
 
 def test_retraction_of_a_text_erases_its_copy_from_each_merged_number(tmp_path):
-    rows = [(1, "a"), (1, "b"), (2, "a"), (2, "c")]
-    prepare_rows(tmp_path, *rows, header=("mrn", "text"), options=["--held-out-fraction=0"])
+    store_rows(
+        tmp_path, (1, "", "a"), (1, "", "b"), (2, "", "a"), (2, "", "c"), options=NO_HELD_OUT
+    )
     link = {"type": "replaced-by", "other": {"reference": "Patient/2"}}
     prepare_resources(tmp_path, {"resourceType": "Patient", "id": "1", "link": [link]})
-    header, options = ("mrn", "text", "state"), ["--status-column=state"]
-    prepare_rows(tmp_path, (2, "a", "entered-in-error"), header=header, options=options)
+    store_rows(tmp_path, (2, "", "a", VOID))
+    store_rows(tmp_path, (1, "", "a"))
     assert read_all_notes(tmp_path) == ["b", "c"]
 
 
@@ -385,20 +379,17 @@ def test_second_host_of_a_server_is_asked_about_once(tmp_path, has_replacement):
     assert "another server" in prepare_document(21, "b.example")
 
 
-@pytest.mark.xfail(strict=True, reason="no question names such a note, so no answer applies to it")
 def test_answer_to_keep_a_note_prevails_over_a_retraction_with_its_text(tmp_path):
-    header = ("mrn", "note_id", "text", "state", "changed")
-    options = ["--status-column=state", "--version-column=changed", "--deleted-notes=keep"]
-    rows = [(1, 1, "b", "entered-in-error", ""), (1, 1, "b", "final", 2)]
     for _ in range(2):
-        assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
+        rows = [(1, 1, "b", VOID), (1, 1, "b", "final", 2)]
+        store_rows(tmp_path, *rows, options=["--deleted-notes=keep"])
         assert read_all_notes(tmp_path) == ["b"]
 
 
-def test_answer_to_keep_a_note_stores_no_other_retracted_note(tmp_path):
-    header = ("mrn", "note_id", "text", "state", "changed")
-    options = ["--status-column=state", "--version-column=changed", "--deleted-notes=keep"]
-    rows = [(1, 1, "", "entered-in-error", ""), (1, 1, "a", "final", 2)]
-    rows += [(1, 2, "b", "entered-in-error", ""), (1, 2, "b", "final", 1)]
-    assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
+def test_answer_to_keep_a_note_stores_no_note_that_the_question_omits(tmp_path):
+    rows = [(1, 1, "", VOID), (1, 1, "a", "final", 2), (1, 2, "b", VOID), (1, 2, "b", "final", 1)]
+    assert "line 5" in prepare_rows(tmp_path, *rows)["error"]
+    store_rows(tmp_path, *rows[2:], options=["--deleted-notes=erase"])
+    assert "line 5" not in prepare_rows(tmp_path, *rows)["error"]
+    store_rows(tmp_path, *rows, options=["--deleted-notes=keep"])
     assert read_all_notes(tmp_path) == ["a"]

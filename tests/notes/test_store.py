@@ -11,8 +11,8 @@ from pathlib import Path
 import pytest
 
 from parallax_walk.errors import ConfigurationError, StorageError
-from parallax_walk.notes.formats.rows import ReadOptions
 from parallax_walk.notes.prepare import StoreOptions, prepare_notes
+from parallax_walk.notes.readers.options import ReadOptions
 from parallax_walk.notes.removal import remove_notes
 from tests.notes.note_files import (
     encode_csv,
@@ -114,17 +114,24 @@ def test_removed_notes_leave_the_file_and_are_not_imported_again(tmp_path):
 
     for output in ("out", "new"):
         for content in (encode_rows(HEADER, *ROWS), encode_csv([row[2] for row in ROWS])):
-            assert run_prepare(tmp_path, "c.csv", content, output=output)["withdrawn_count"] == 8
+            source = "--source=table" if content.startswith(b"mrn") else "--source=texts"
+            report = run_prepare(tmp_path, "c.csv", content, source, output=output)
+            assert report["withdrawn_count"] == 8
             assert read_splits(tmp_path, output) == remaining
-    assert run_prepare(tmp_path, "d.csv", b"mrn,text\nMRN-000,later\n")["added_count"] == 0
-    run_prepare(tmp_path, "a.csv", None, "--restore-withdrawn")
+    assert (
+        run_prepare(tmp_path, "d.csv", b"mrn,text\nMRN-000,later\n", "--source=d")[
+            "withdrawn_count"
+        ]
+        == 1
+    )
+    run_prepare(tmp_path, "a.csv", None, "--restore-withdrawn", "--source=table")
     assert read_splits(tmp_path) == splits
 
 
 def test_request_without_a_match_fails_and_applies_once_the_patient_is_known(tmp_path):
     run_prepare(tmp_path, "a.csv", encode_csv(["first note", "second note"]))
     assert run_remove(tmp_path, "--patient=1")["unmatched"] == ["patient 1"]
-    run_prepare(tmp_path, "b.csv", b"mrn,text\n1,first note\n2,second note\n")
+    run_prepare(tmp_path, "b.csv", b"mrn,text\n1,first note\n2,second note\n", "--replace-answers")
     assert read_all_notes(tmp_path) == ["second note"]
     assert b"first note" not in read_directory_bytes(tmp_path / "out")
 
@@ -176,7 +183,8 @@ def test_no_version_1_note_changes_split_when_it_gets_a_patient(
     content = encode_rows(("mrn", "text"), *((patients[text], text) for text in patients))
     report = run_prepare(tmp_path, "a.csv", content, output=output)
     # The older export without patients adds nothing.
-    assert run_prepare(tmp_path, "b.csv", encode_csv(patients), output=output)["added_count"] == 0
+    older_report = run_prepare(tmp_path, "b.csv", encode_csv(patients), "--source=b", output=output)
+    assert older_report["duplicate_count"] == 300
     splits, units = read_splits(tmp_path, output), read_units(tmp_path, output)
     assert splits.items() <= version_1_splits.items()
     assert len(splits) + report["withheld_count"] == 300

@@ -11,12 +11,16 @@ from tests.notes.note_files import (
     read_all_notes,
     read_splits,
     run_remove,
-    run_unanswered,
 )
-from tests.notes.test_nightly_exports import build_bundle, prepare_resources, prepare_rows
-
-NO_HELD_OUT = ["--held-out-fraction=0"]
-TWO_PATIENTS = [(1, 1, "a"), (1, 2, "b"), (2, 3, "c"), (2, 4, "d")]
+from tests.notes.note_rows import (
+    NO_HELD_OUT,
+    SAME,
+    TWO_PATIENTS,
+    prepare_resources,
+    prepare_rows,
+    store_rows,
+)
+from tests.notes.test_nightly_exports import build_bundle
 
 
 def build_patient_document(text, patient_id, **fields):
@@ -56,7 +60,7 @@ def test_copy_under_a_new_number_in_one_run_asks(tmp_path, is_stored, answer, ex
     if is_stored:
         prepare_rows(tmp_path, *rows[:2])
     assert "--same-text" in prepare_rows(tmp_path, *rows)["error"]
-    prepare_rows(tmp_path, *rows, options=[f"--same-text={answer}"])
+    prepare_rows(tmp_path, *rows, options=[f"--moved-notes={answer}"])
     assert list_units(tmp_path) == expected_units
 
 
@@ -66,11 +70,10 @@ def test_templates_that_several_patients_share_need_no_answer(tmp_path):
 
 
 def test_reused_identifiers_without_patients_replace_no_note(tmp_path):
-    header = ("note_id", "text")
-    prepare_rows(tmp_path, (1, "knee pain"), (2, "dry cough"), header=header)
-    rows = [(1, "eye exam"), (2, "arm rash")]
-    assert "--note-id-column ''" in prepare_rows(tmp_path, *rows, header=header)["error"]
-    prepare_rows(tmp_path, *rows, header=header, options=["--note-id-column="])
+    store_rows(tmp_path, ("", 1, "knee pain"), ("", 2, "dry cough"))
+    rows = [("", 1, "eye exam"), ("", 2, "arm rash")]
+    assert "--note-id-column ''" in prepare_rows(tmp_path, *rows)["error"]
+    store_rows(tmp_path, *rows, options=["--note-id-column=", "--replace-answers"])
     assert read_all_notes(tmp_path) == ["arm rash", "dry cough", "eye exam", "knee pain"]
 
 
@@ -86,13 +89,15 @@ def test_reused_identifiers_without_patients_replace_no_note(tmp_path):
 def test_one_note_shared_with_a_withdrawn_patient_asks(tmp_path, row, answer, expected_notes):
     prepare_rows(tmp_path, *TWO_PATIENTS)
     run_remove(tmp_path, "--patient=1")
+    row = (*row, "final", 1)
     assert "--moved-notes" in prepare_rows(tmp_path, row)["error"]
     assert read_all_notes(tmp_path) == ["c", "d"]
     prepare_rows(tmp_path, row, options=[f"--moved-notes={answer}"])
-    prepare_rows(tmp_path, *TWO_PATIENTS, row, (2, 5, "later"))
+    rows = [*TWO_PATIENTS, row, (2, 5, "later")]
+    store_rows(tmp_path, *rows)
     assert read_all_notes(tmp_path) == expected_notes
     shutil.rmtree(tmp_path / "out")
-    assert run_unanswered(tmp_path, "a.csv", None)["error"] is None
+    store_rows(tmp_path, *rows)
     assert read_all_notes(tmp_path) == expected_notes
 
 
@@ -100,7 +105,8 @@ def test_one_note_shared_with_a_withdrawn_patient_asks(tmp_path, row, answer, ex
 def test_merge_with_a_withdrawn_patient_withdraws_both(tmp_path, rows):
     prepare_rows(tmp_path, *TWO_PATIENTS)
     run_remove(tmp_path, "--patient=1")
-    assert prepare_rows(tmp_path, *rows, (2, 5, "later"))["error"] is None
+    assert "--moved-notes" in prepare_rows(tmp_path, *rows, (2, 5, "later"))["error"]
+    store_rows(tmp_path, *rows, (2, 5, "later"), options=SAME)
     assert read_all_notes(tmp_path) == []
 
 
@@ -115,10 +121,11 @@ def test_only_text_of_a_withdrawn_patient_under_a_new_number_asks(tmp_path):
 
 def test_new_record_numbers_keep_their_splits_without_the_old_directory(tmp_path):
     for offset in (0, 5000):
-        prepare_rows(tmp_path, *((index + offset, index, f"<{index}>") for index in range(200)))
+        rows = [(index + offset, index, f"<{index}>") for index in range(200)]
+        store_rows(tmp_path, *rows)
     splits = read_splits(tmp_path)
     shutil.rmtree(tmp_path / "out")
-    run_unanswered(tmp_path, "a.csv", None)
+    store_rows(tmp_path, *rows)
     assert read_splits(tmp_path) == splits
 
 
@@ -139,7 +146,9 @@ def test_amendment_without_a_usable_text_fails_the_import(tmp_path):
     rows = [(1, 1, "NULL"), (2, 2, ""), (3, 3, "c")]
     assert "no usable text" in prepare_rows(tmp_path, *rows)["error"]
     pdf = build_document("5 mg", "application/pdf", id="1")
-    assert "no usable text" in prepare_resources(tmp_path, pdf, build_document("c"))["error"]
+    assert (
+        "no usable text" in prepare_resources(tmp_path, pdf, build_document("c", id="c"))["error"]
+    )
     assert prepare_rows(tmp_path, *rows, options=["--skip-bad-rows"])["added_count"] == 1
     (tmp_path / "b.csv").write_bytes(encode_rows(("mrn", "note_id", "text"), *rows))
     assert run_remove(tmp_path, "--notes", tmp_path / "b.csv")["removed_count"] == 2
@@ -149,7 +158,7 @@ def test_amendment_without_a_usable_text_fails_the_import(tmp_path):
 @pytest.mark.parametrize("step", [1, -1])
 def test_object_that_omits_its_patient_is_no_unit_of_its_own(tmp_path, step):
     records = [{"mrn": 1, "note_id": 1, "text": "a"}, {"note_id": 2, "text": "b"}][::step]
-    assert "only some objects have a patient" in prepare_resources(tmp_path, *records)["error"]
+    assert "patient identifier is missing" in prepare_resources(tmp_path, *records)["error"]
 
 
 @pytest.mark.parametrize(

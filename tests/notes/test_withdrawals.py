@@ -9,12 +9,13 @@ import tarfile
 from pathlib import Path
 
 import pytest
+from blake3 import blake3
 
 from parallax_walk.config.loading import load_node_config
-from parallax_walk.errors import ConfigurationError
-from parallax_walk.notes import database, writer
+from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.notes.dataset import open_notes
-from parallax_walk.notes.store import NoteStore
+from parallax_walk.notes.digests import hash_folded_patient_id
+from parallax_walk.notes.store import NoteStore, database, writer
 from tests.notes.note_files import (
     encode_rows,
     list_units,
@@ -34,6 +35,11 @@ def open_site_notes(site_directory, notes_directory):
     config_file = site_directory / "node.toml"
     config_file.write_text(f'site_id = "a"\n[notes]\ndirectory = "{notes_directory}"\n')
     return open_notes(load_node_config(config_file).notes)
+
+
+def has_unkeyed_hash(path, patient_id):
+    hashes = blake3(f"patient {patient_id}".encode()).digest(16), hash_folded_patient_id(patient_id)
+    return any(value in path.read_bytes() for value in hashes)
 
 
 def read_training_notes(dataset):
@@ -77,6 +83,28 @@ def test_node_copies_a_removal_into_the_list_of_its_site(tmp_path):
     open_site_notes(site, elsewhere / "out")
     shutil.rmtree(elsewhere)
     assert read_training_notes(open_site_notes(site, "out")) == ["<kept>"]
+
+
+def test_list_alone_allows_no_test_of_a_record_number(tmp_path, monkeypatch):
+    run_prepare(tmp_path, "a.csv", EXPORT)
+    run_remove(tmp_path, "--patient=eAbC3")
+    list_path = tmp_path / "privacy-budget.withdrawals.sqlite"
+    assert not has_unkeyed_hash(list_path, "eAbC3")
+    list_path.with_suffix(".key").unlink()
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    with pytest.raises(StorageError, match=r"withdrawals\.key is missing"):
+        run_prepare(tmp_path, "a.csv", None, "--no-previous", output="new")
+    shutil.copy(tmp_path / "out/digest.key", list_path.with_suffix(".key"))
+    assert run_prepare(tmp_path, "a.csv", None, "--no-previous", output="new")["added_count"] == 1
+
+
+def test_restored_text_with_accents_stays_restored(tmp_path):
+    content = "mrn,note_id,text\n1,1,fi\u00e8vre\n".encode()
+    run_prepare(tmp_path, "a.csv", content)
+    run_remove(tmp_path, "--patient=1")
+    for options in (["--restore-withdrawn"], []):
+        assert run_prepare(tmp_path, "a.csv", None, *options)["error"] is None
+        assert read_all_notes(tmp_path) == ["fi\u00e8vre"]
 
 
 def test_list_in_a_shared_directory_does_not_apply_to_the_sites_below_it(tmp_path):

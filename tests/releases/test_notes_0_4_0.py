@@ -1,6 +1,5 @@
 """The notes, answers, merges, retractions and withdrawals that release 0.4.0 stored."""
 
-import contextlib
 import json
 import shutil
 import tarfile
@@ -9,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from parallax_walk.errors import StorageError
-from parallax_walk.notes.answers import UncertainSourcesError
+from parallax_walk.notes.changes import ImportRefusedError
 from tests.notes.note_files import (
     build_document,
     encode_json_lines,
@@ -47,14 +46,18 @@ def test_answers_and_merges_are_kept(sites):
     report = run_unanswered(site, "night.csv", None)
     assert (report["error"], report["duplicate_count"], report["draft_count"]) == (None, 4, 1)
     assert read_units(site) == read_expected_units(site)
-    assert run_remove(site, "--patient=103")["removed_count"] == 3
+    assert run_remove(site, "--patient=103")["suspended_note_count"] == 3
+    assert run_remove(site, "--patient=103", "--moved-notes=same-patient")["removed_count"] == 3
 
 
 def test_statuses_that_two_systems_shared_are_asked_for_once(sites):
     site = sites["two_systems"]
-    assert "--current-status" in run_unanswered(site, "ward.csv", None)["error"]
+    assert "--source" in run_unanswered(site, "ward.csv", None)["error"]
+    sources = run_data_command("sources", site / "out")["sources"]
+    [name] = [item["name"] for item in sources if "ACTIVE" in item.get("columns", {}).values()]
+    assert "--current-status" in run_unanswered(site, "ward.csv", None, "--source", name)["error"]
     for options in (["--current-status=Y"], []):
-        assert run_unanswered(site, "ward.csv", None, *options)["error"] is None
+        assert run_unanswered(site, "ward.csv", None, "--source", name, *options)["error"] is None
     assert read_units(site) == read_expected_units(site)
 
 
@@ -73,11 +76,15 @@ def test_original_of_a_removed_double_entry_is_kept(sites, output, field):
 def test_old_export_undoes_no_amendment_retraction_or_withdrawal(sites):
     site = sites["nightly"]
     content = (site / "history.csv").read_text().replace("e\u0300", "\u00e8").encode()
-    report = run_unanswered(site, "a.csv", content)
-    assert (report["error"], report["outdated_count"], report["withdrawn_count"]) == (None, 5, 6)
+    assert "identifier is missing" in run_unanswered(site, "a.csv", content)["error"]
+    report = run_unanswered(site, "a.csv", content, "--skip-bad-rows")
+    assert (report["error"], report["outdated_count"], report["withdrawn_count"]) == (None, 2, 5)
+    content = "mrn,text\n150,<fi\u00e8vre>\n151,<oed\u00e8me>\n".encode()
+    report = run_unanswered(site, "a.csv", content, "--source=texts")
+    assert (report["duplicate_count"], report["withdrawn_count"]) == (1, 1)
     assert read_units(site) == read_expected_units(site)
     content = b"PAT,DOC,STATE,EDITED,WARD,BODY\n101,1,signed,01052027,x,<January>\n"
-    assert run_unanswered(site, "a.csv", content)["amended_count"] == 1
+    assert run_unanswered(site, "a.csv", content, "--source=table")["amended_count"] == 1
 
 
 EARLIER_FORMS = [("decimal", "a.csv", ""), ("binary", "a.parquet", ""), ("prefix", "a.csv", "lab")]
@@ -108,7 +115,7 @@ def test_plain_numbers_match_identifiers_in_their_earlier_forms(sites, name, sou
         "48213,70003,final,d",
     ]
     content = "\n".join(["mrn,note_id,status,text", *rows]).encode()
-    assert run_unanswered(site, "b.csv", content, option)["error"] is None
+    assert run_unanswered(site, "b.csv", content, option, "--status-column=status")["error"] is None
     assert run_remove(site, "--patient=48214", "--note-id=70005", option)["error"] is None
     assert read_all_notes(site) == ["<note 6>", "<note 7>", "new"]
 
@@ -125,7 +132,7 @@ def test_prefix_takes_no_note_of_a_prefix_with_a_further_zero(sites, prefix):
 def test_new_prefix_inherits_no_answer(sites):
     site = sites["nightly"]
     report = run_unanswered(site, "night.csv", None, "--note-id-prefix=radiology")
-    assert "--current-status" in report["error"]
+    assert "--text-column" in report["error"]
     assert run_unanswered(site, "night.csv", None)["error"] is None
 
 
@@ -143,7 +150,7 @@ def test_rounded_time_equals_its_exact_form(sites):
 
 def test_iso_time_after_a_stored_digit_date_asks(sites):
     site, content = sites["digit_dates"], b"mrn,note_id,changed,text\n1,1,2027-01-06,new\n"
-    assert "--version-format" in run_unanswered(site, "b.csv", content)["error"]
+    assert "--conflicts" in run_unanswered(site, "b.csv", content)["error"]
     run_unanswered(site, "b.csv", None, "--version-format=%Y%m%d%H%M%S")
     assert read_all_notes(site) == ["new"]
 
@@ -174,7 +181,7 @@ def test_removal_of_a_short_binary_identifier_keeps_out_no_other_patient(
 
 def test_removal_before_any_import_asks_about_short_binary_identifiers(sites):
     site, requests = sites["short_binary_range"], ["--patient=31", "--note-id=33", "--patient=4"]
-    with pytest.raises(UncertainSourcesError, match="--earlier-id-type"):
+    with pytest.raises(ImportRefusedError, match="--earlier-id-type"):
         run_remove(site, *requests)
     notes = set(read_all_notes(site))
     run_remove(site, *requests, "--earlier-id-type=binary")
@@ -182,7 +189,7 @@ def test_removal_before_any_import_asks_about_short_binary_identifiers(sites):
 
 
 def test_removal_asks_about_many_binary_identifiers_beside_a_text_column(sites):
-    with pytest.raises(UncertainSourcesError, match="--earlier-id-type"):
+    with pytest.raises(ImportRefusedError, match="--earlier-id-type"):
         run_remove(sites["mixed_type_ranges"], "--patient=313030")
     notes = set(read_all_notes(sites["mixed_type_ranges"]))
     run_remove(sites["mixed_type_ranges"], "--patient=101", "--earlier-id-type=binary")
@@ -197,23 +204,24 @@ def test_list_alone_with_many_binary_identifiers_asks(sites):
     assert list(read_splits(site, "new")) == ["long"]
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store the type of each column")
 def test_removal_in_a_store_of_both_column_types_erases_no_binary_identifier(sites):
-    with contextlib.suppress(UncertainSourcesError):
+    with pytest.raises(ImportRefusedError, match="--earlier-id-type"):
         run_remove(sites["mixed_types"], "--patient=3132")
     assert read_all_notes(sites["mixed_types"]) == ["<binary>", "<text>"]
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 listed the binary 12 like the number 3132")
 def test_list_alone_with_a_binary_identifier_keeps_out_no_other_patient(sites):
     site, content = sites["short_binary"], b"mrn,text\n3132,long\n"
     report = run_unanswered(site, "b.csv", content, "--no-previous", output="new")
-    assert report["error"] or report["added_count"]
+    assert "--earlier-id-type" in report["error"]
 
 
-def test_numbers_that_equal_encoded_forms_need_no_answer(sites):
+def test_numbers_that_equal_encoded_forms_need_an_answer_only_in_a_removal(sites):
     site = sites["short_numbers"]
-    assert run_remove(site, "--patient=31", "--note-id=34")["removed_count"] == 2
+    assert (
+        run_remove(site, "--patient=31", "--note-id=34", "--earlier-id-type=other")["removed_count"]
+        == 2
+    )
     report = run_unanswered(site, "a.csv", None)
     assert (report["error"], report["duplicate_count"], report["withdrawn_count"]) == (None, 7, 4)
 
@@ -253,18 +261,18 @@ def test_removal_asks_about_an_earlier_merge_that_rests_on_one_note(
 
 
 @pytest.mark.parametrize("output", ["out", "new"])
-@pytest.mark.parametrize(
-    ("name", "removed_count"), [("changed_number", 3), ("two_note_merge", 3), ("one_note_merge", 0)]
-)
-def test_earlier_merge_of_several_notes_needs_no_answer(sites, name, removed_count, output):
+@pytest.mark.parametrize("name", ["changed_number", "two_note_merge"])
+def test_removal_asks_about_an_earlier_merge_of_several_notes(sites, name, output):
     content = b"mrn,note_id,text\n2,0,<note 0>\n2,1,<note 1>\n2,2,<note 2>\n"
     assert run_unanswered(sites[name], "c.csv", content, output=output)["error"] is None
-    report = run_data_command("remove", sites[name] / output, "--patient=1")
-    assert report["removed_count"] == removed_count
+    arguments = ("remove", sites[name] / output, "--patient=1")
+    assert run_data_command(*arguments)["suspended_note_count"] == 3
+    assert run_data_command(*arguments, "--moved-notes=same-patient")["removed_count"] == 3
 
 
-def test_deletion_of_another_patient_makes_no_earlier_merge_ambiguous(sites):
-    assert run_remove(sites["merge_beside_removal"], "--patient=1")["removed_count"] == 3
+def test_answer_removes_an_earlier_merge_beside_another_removal(sites):
+    report = run_remove(sites["merge_beside_removal"], "--patient=1", "--moved-notes=same-patient")
+    assert (report["removed_count"], report["error"]) == (3, None)
 
 
 def test_row_under_the_former_number_makes_an_earlier_merge_ambiguous(sites):
@@ -279,7 +287,6 @@ def test_row_under_the_former_number_makes_an_earlier_merge_ambiguous(sites):
         assert read_all_notes(directory) == ["<note 0>"]
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 stored it like a changed record number")
 def test_removal_asks_about_an_earlier_misfiled_note_under_a_new_number(sites):
     assert run_remove(sites["partial_move"], "--patient=1")["unanswered"]
 
@@ -288,8 +295,8 @@ def test_removal_asks_about_an_earlier_misfiled_note_under_a_new_number(sites):
 def test_list_alone_asks_about_the_original_of_a_removed_double_entry(sites, answer, added_count):
     content = b"mrn,note_id,text\n105,5,<note 5>\n105,200,<note 5>\n108,8,<note 8>\n"
     arguments = (sites["nightly"], "a.csv", content, "--no-previous")
-    assert "--double-entries" in run_unanswered(*arguments, output="new")["error"]
-    for output, options in (("new", [f"--double-entries={answer}"]), ("newer", [])):
+    assert "--deleted-notes" in run_unanswered(*arguments, output="new")["error"]
+    for output, options in (("new", [f"--deleted-notes={answer}"]), ("newer", [])):
         report = run_unanswered(*arguments, *options, output=output)
         assert (report["error"], report["added_count"]) == (None, added_count)
         assert len(read_splits(sites["nightly"], output)) == added_count
@@ -304,7 +311,7 @@ def test_padded_note_id_is_removed_as_exported_or_after_an_import(sites):
     site, option = sites["prefix"], "--note-id-prefix=lab"
     assert run_remove(site, "--note-id=0070004", option)["removed_count"] == 1
     content = b"mrn,note_id,status,text\n1,0080000,final,new\n"
-    assert run_unanswered(site, "b.csv", content, option)["error"] is None
+    assert run_unanswered(site, "b.csv", content, option, "--status-column=status")["error"] is None
     assert run_remove(site, "--note-id=70005", option)["removed_count"] == 1
 
 
@@ -330,34 +337,38 @@ def prepare_subjects(site, subject_form, indices, *options):
         ("fhir_identifiers", "reference", []),
     ],
 )
-def test_changed_subject_form_asks_once_if_the_export_has_both(sites, name, subject_form, options):
-    site, answer = sites[name], "--moved-notes=same-patient"
-    assert "--moved-notes" in (prepare_subjects(site, subject_form, [1], *options) or "")
-    assert prepare_subjects(site, subject_form, [1], *options, answer) is None
-    assert prepare_subjects(site, subject_form, [2, 3, 4]) is None
-    assert list_units(site) == [["a", "new 1"], ["a", "new 2"], ["new 4"]]
+def test_changed_subject_form_needs_a_snapshot(sites, name, subject_form, options):
+    arguments = (sites[name], subject_form, [1, 2, 3, 4], *options)
+    error = prepare_subjects(*arguments)
+    assert "--snapshot" in error and "data link" in error
+    run_data_command("link", sites[name] / "out", 3, 48213)
+    assert "--allow-erasing 2" in prepare_subjects(*arguments, "--snapshot")
+    assert prepare_subjects(*arguments, "--snapshot", "--allow-erasing=2") is None
+    assert list_units(sites[name]) == [["new 1"], ["new 2"], ["new 4"]]
 
 
-def test_unchanged_subject_form_asks_nothing_about_an_equal_identifier(sites):
+def test_unchanged_subject_form_is_declared_once(sites):
     site = sites["fhir_ids"]
-    for indices in ([4], [1, 3]):
-        assert prepare_subjects(site, "reference", indices) is None
+    assert "--trust-note-ids" in prepare_subjects(site, "reference", [4])
+    assert prepare_subjects(site, "reference", [4], "--trust-note-ids") is None
+    assert prepare_subjects(site, "reference", [1, 3]) is None
     subject = {"reference": "Patient/5", "identifier": {"value": "2"}}
-    content = encode_json_lines([build_document("b", subject=subject)])
+    content = encode_json_lines([build_document("b", id="b", subject=subject)])
     assert run_unanswered(site, "b.ndjson", content)["error"] is None
     assert list_units(site) == [["a"], ["a", "new 1"], ["b"], ["new 4"]]
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store the form of FHIR subjects")
 def test_first_export_with_another_subject_form_splits_no_patient(sites):
     document = build_document("b", subject={"identifier": {"value": "48210"}})
-    run_unanswered(sites["fhir"], "b.ndjson", encode_json_lines([document]))
-    assert len(list_units(sites["fhir"])) == 1
+    report = run_unanswered(sites["fhir"], "b.ndjson", encode_json_lines([document]))
+    assert "--snapshot" in report["error"] and len(list_units(sites["fhir"])) == 1
 
 
-def test_repeated_request_that_never_matched_is_reported(sites):
+def test_repeated_request_whose_match_is_unknown_is_reported(sites):
     assert run_remove(sites["unmatched_note_id"], "--note-id=404")["unmatched"] == ["note id 1"]
-    assert run_remove(sites["short_numbers"], "--note-id=33")["error"] is None
+    assert run_remove(sites["short_numbers"], "--note-id=33", "--earlier-id-type=other")[
+        "unmatched"
+    ]
 
 
 def test_repeated_request_that_never_matched_is_reported_beside_other_removals(sites):
@@ -370,7 +381,6 @@ def test_earlier_request_has_matched_once_it_keeps_out_a_note(sites):
     assert run_remove(site, "--note-id=404")["error"] is None
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not link a removed text to its request")
 def test_unmatched_request_of_a_command_with_other_matches_is_reported(sites):
     assert run_remove(sites["partly_matched_note_ids"], "--note-id=404")["unmatched"]
 
@@ -406,7 +416,7 @@ def test_one_colliding_record_number_hides_no_changed_subject_form(sites):
             {"resourceType": "Patient", "id": resource_id, "identifier": [identifier]},
         ]
     report = run_unanswered(sites["fhir_ids"], "b.ndjson", encode_json_lines(resources))
-    assert "--moved-notes" in (report["error"] or "")
+    assert "--snapshot" in (report["error"] or "")
 
 
 def test_remedy_for_a_target_stored_by_identifier_keeps_a_successor_with_its_text(sites):
@@ -418,9 +428,8 @@ def test_remedy_for_a_target_stored_by_identifier_keeps_a_successor_with_its_tex
         text, id="78", subject={"reference": "Patient/1"}, relatesTo=[relation]
     )
     report = run_unanswered(site, "b.ndjson", encode_json_lines([successor]))
-    assert "--restore-withdrawn" in report["error"]
-    run_remove(site, "--note-id=m1")
-    for options in (["--restore-withdrawn"], []):
+    assert "--snapshot" in report["error"]
+    for options in (["--snapshot", "--allow-erasing=1"], []):
         report = run_unanswered(site, "b.ndjson", None, *options)
         assert (report["error"], read_all_notes(site)) == (None, [text])
 
@@ -433,24 +442,25 @@ def test_successor_with_an_id_asks_about_a_document_stored_by_identifier(sites):
         "b", id="78", subject={"reference": "Patient/1"}, relatesTo=[relation]
     )
     report = run_unanswered(site, "b.ndjson", encode_json_lines([successor]))
-    assert "--note-id" in (report["error"] or "")
+    assert "--snapshot" in (report["error"] or "")
     assert run_remove(site, "--note-id=m1")["removed_count"] == 1
     report = run_unanswered(site, "b.ndjson", None)
     assert (report["error"], read_all_notes(site)) == (None, ["b"])
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store which documents had no id")
 def test_successor_without_a_target_identifier_asks_about_an_earlier_document(sites):
     relation = {"code": "replaces", "target": {"reference": "DocumentReference/77"}}
     successor = build_document(
         "b", id="78", subject={"reference": "Patient/1"}, relatesTo=[relation]
     )
     content = encode_json_lines([successor])
-    assert run_unanswered(sites["fhir_master_identifier"], "b.ndjson", content)["error"]
+    assert (
+        "--snapshot"
+        in run_unanswered(sites["fhir_master_identifier"], "b.ndjson", content)["error"]
+    )
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store the prefix of each note")
 def test_retraction_under_another_prefix_erases_no_earlier_note(sites):
     site, content = sites["guidelines"], b"note_id,state,text\nguide1,entered-in-error,\n"
-    run_unanswered(site, "b.csv", content, "--status-column=state", "--patient-column=")
-    assert read_all_notes(site) == ["<guideline>"]
+    report = run_unanswered(site, "b.csv", content, "--status-column=state", "--patient-column=")
+    assert "--note-id-prefix" in report["error"] and read_all_notes(site) == ["<guideline>"]

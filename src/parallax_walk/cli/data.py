@@ -32,11 +32,11 @@ from parallax_walk.notes.readers.options import ReadOptions
 from parallax_walk.notes.readers.report import MAX_LISTED_PROBLEM_COUNT
 from parallax_walk.notes.readers.run import SourceReader
 from parallax_walk.notes.removal import RemovalOptions, link_patients, remove_notes
-from parallax_walk.notes.store.database import NOTES_FORMAT_VERSION, NotesDatabase
-from parallax_walk.notes.store.sources import MovedNotes, read_sources
+from parallax_walk.notes.site_store import list_sources
+from parallax_walk.notes.store.sources import MovedNotes
 from parallax_walk.notes.withdrawals import restores
 
-# Of an import that is committed, and that `data erase` must finish.
+# Of a command whose changes are committed, and that another command must finish.
 INCOMPLETE_EXIT_STATUS = 3
 
 data_app = typer.Typer(help="Prepare and withdraw this site's notes.", no_args_is_help=True)
@@ -130,6 +130,7 @@ def prepare_data(
     merge_options = MergeOptions(
         is_snapshot=is_snapshot,
         restores_withdrawn=restores_withdrawn,
+        replaces_answers=read_options.replaces_answers,
         trusts_note_ids=trusts_note_ids,
         moved_notes=moved_notes,
         same_text=same_text,
@@ -255,7 +256,13 @@ def remove_data(
     if empty_file_errors:
         error = "; ".join(filter(None, [*empty_file_errors, error]))
     fields = asdict(report) | {"first_problems": reader.report.first_problems}
-    _print_result(directory, lines, fields, error, as_json)
+    error_status = 1 if error else INCOMPLETE_EXIT_STATUS
+    if report.needs_config and error is None:
+        error = (
+            f"the notes are erased, but another user owns {directory} and the site's list was not "
+            "found; repeat the command with --config naming the site's node.toml"
+        )
+    _print_result(directory, lines, fields, error, as_json, error_status)
 
 
 @data_app.command("link")
@@ -307,12 +314,10 @@ def show_data_status(directory: NotesDirectory, as_json: JsonOption = False) -> 
 @data_app.command("sources")
 def show_sources(directory: NotesDirectory, as_json: JsonOption = False) -> None:
     """Show the contract of each source, against which its exports are checked."""
-    with contextlib.closing(NotesDatabase(directory)) as database:
-        is_current = database.read_format_version() == NOTES_FORMAT_VERSION
-        sources = [
-            msgspec.to_builtins(source.contract) | msgspec.to_builtins(source.policy)
-            for source in (read_sources(database).values() if is_current else ())
-        ]
+    sources = [
+        msgspec.to_builtins(source.contract) | msgspec.to_builtins(source.policy)
+        for source in list_sources(directory)
+    ]
     print(json.dumps({"sources": sources}) if as_json else format_sources(sources))
 
 

@@ -55,9 +55,9 @@ def format_sources(sources: list[dict[str, Any]]) -> str:
                 value = [f"{key} = {item!r}" for key, item in value.items()]
             if isinstance(value, list):
                 value = ", ".join(sorted(map(str, value)))
-            if name != "name" and value is not False:
+            if name != "name" and value not in (False, None):
                 lines.append(f"  {name.replace('_', ' ')}: {value}")
-    return "\n".join(lines) or "No source has been imported since the last upgrade."
+    return "\n".join(lines) or "The directory has no source yet."
 
 
 def format_problems(report: ReadReport) -> Iterator[str]:

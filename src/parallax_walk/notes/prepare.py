@@ -105,14 +105,14 @@ def _import_records(
     earlier_digests = EarlierDigests(patients.withdrawals, options.earlier_id_type)
     stage = Stage(patients, all_sources, options.held_out_fraction, earlier_digests)
     with contextlib.closing(reader.read_records(list_contracts(all_sources))) as records:
-        stage.add_records(records)
+        stage.add_records(records, options.merge.restores_withdrawn)
     if options.merge.is_snapshot and read_options.skips_bad_rows and reader.count_unread_rows():
         raise ImportRefusedError(
             None,
             "nothing was changed, because --snapshot would erase the notes of the rows that "
             "--skip-bad-rows leaves out; correct these rows, or omit one of the two options",
         )
-    sources = update_sources(stage, reader.contracts, options.merge, read_options.replaces_answers)
+    sources = update_sources(stage, reader.contracts, options.merge)
     counts = merge_run(stage, sources, options.merge, reader.report.notices)
     counts.withheld_count = publish_notes(patients, options.held_out_fraction)
     return counts

@@ -1,6 +1,7 @@
 """Carries out a request to withdraw patients and notes, or to link two record numbers."""
 
 import contextlib
+import os
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -66,6 +67,7 @@ class RemovalReport:
     unanswered: list[str] = field(default_factory=list)
     hints: list[str] = field(default_factory=list)
     has_notes_without_patient: bool = False
+    needs_config: bool = False
     is_restore_unconfirmed: bool = False
     error: str | None = None
 
@@ -149,6 +151,8 @@ def _open_removal(
             register_local_list(list_path)
             if find_site_list(directory) is None:
                 report.hints.append(_UNKNOWN_SITE_HINT)
+                # The owner's later imports cannot find this user's registry of lists.
+                report.needs_config = os.geteuid() != directory.stat().st_uid
         report.is_restore_unconfirmed = restores.is_restore_unconfirmed(writer, list_path)
         errors = filter(None, (report.error, complete_command(writer, list_path)))
         report.error = "; ".join(errors) or None
@@ -162,8 +166,8 @@ def _convert_number(earlier_digests: EarlierDigests, patient_id: str) -> str:
 def _select_prefix(sources: dict[str, Source], options: RemovalOptions) -> str:
     if options.note_id_prefix or not options.source_name:
         return options.note_id_prefix
-    if contract := list_contracts(sources).get(options.source_name):
-        return contract.key_prefix
+    if source := sources.get(options.source_name):
+        return source.key_prefix
     raise ConfigurationError(
         f"--source {options.source_name!r} is unknown; `parallax data sources` lists the sources"
     )

@@ -12,6 +12,8 @@ from parallax_walk.notes.merge.splits import publish_notes
 from parallax_walk.notes.migrations.entries import apply_earlier_entries
 from parallax_walk.notes.migrations.formats import open_tables
 from parallax_walk.notes.store import NoteStore, read_file_state
+from parallax_walk.notes.store.database import NOTES_FORMAT_VERSION
+from parallax_walk.notes.store.sources import Source, read_sources
 from parallax_walk.notes.store.tables import NoteTables
 from parallax_walk.notes.store.writer import StoreWriter
 from parallax_walk.notes.withdrawals import relocation, restores, site_list
@@ -90,6 +92,20 @@ def complete_command(writer: StoreWriter, list_path: Path) -> str | None:
     except StorageError as error:
         errors.append(str(error))
     return "; ".join(errors) or None
+
+
+def list_sources(directory: Path) -> list[Source]:
+    """A store of an earlier format stays as it is, and shows the sources that it will get."""
+    with contextlib.closing(StoreWriter(directory)) as writer:
+        if (format_version := writer.read_format_version()) == NOTES_FORMAT_VERSION:
+            return list(read_sources(writer).values())
+        if format_version < 2:
+            return []
+        with writer.open_transaction():
+            sources = read_sources(open_tables(writer).writer)
+            writer.execute("ROLLBACK")
+        writer.discard_log()
+        return list(sources.values())
 
 
 def _apply_lists(tables: NoteTables, list_path: Path) -> Patients:

@@ -26,6 +26,10 @@ class Conflict(Enum):
         + _IDENTIFIER_REMEDY
     )
     OTHER_SOURCE = f"another source has stored a note with this identifier; {_IDENTIFIER_REMEDY}"
+    OTHER_PREFIX = (
+        "a source with another --note-id-prefix has stored a note with this identifier; import "
+        "this export under a prefix that starts no other identifier, such as lab:"
+    )
     OTHER_TYPE = f"an identifier names a plain note and a supervised example; {_IDENTIFIER_REMEDY}"
     WITHIN_RUN = (
         "this run has different texts or patients for one note identifier, and no version orders "
@@ -41,6 +45,10 @@ class Conflict(Enum):
         "no version shows whether a note was deleted before or after this change; pass "
         "--deleted-notes keep or --deleted-notes erase"
     )
+    REMOVED_TEXT = (
+        "a note has a text that was removed for its patient under another identifier; pass "
+        "--deleted-notes keep if only that double entry was meant, or --deleted-notes erase"
+    )
     UNREADABLE = (
         "a note with an earlier text has no usable text in this export; correct the export, erase "
         "the note with `parallax data remove --note-id`, or keep the earlier text with "
@@ -55,8 +63,6 @@ class Conflict(Enum):
 def find_key_conflict(changes: Changes, find_patient: FindPatient) -> Conflict | None:
     """Check that the changes are of one note: equal texts and patients must connect them."""
     new_changes = {change for change in changes.incoming if change not in changes.stored}
-    if not new_changes:
-        return None
     versions = [head for head in (*changes.stored, *new_changes) if head.is_live]
     if len({head.text_digest for head in versions}) > 1:
         payloads = (*changes.history, *(head[:2] for head in versions))

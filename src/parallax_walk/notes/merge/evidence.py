@@ -77,11 +77,9 @@ def _add_text_pairs(patients: Patients, texts: Iterable[tuple[bytes, int]]) -> N
             shared[holders].append((value, row_id))
     for holders, ((value, row_id), *others) in shared.items():
         entries = ((Kind.PATIENT, number) for number in holders)
-        if (
-            others
-            or (row_id and any(map(patients.withdrawals.is_withdrawn, entries)))
-            or _has_further_text(patients, holders, value)
-        ):
+        if others or _has_further_text(patients, holders, value):
+            patients.add_pair(holders[0], holders[1], Cause.TEXTS, row_id)
+        elif row_id and any(map(patients.withdrawals.is_withdrawn, entries)):
             patients.add_pair(holders[0], holders[1], Cause.TEXT, row_id)
 
 

@@ -1,10 +1,14 @@
 """Keeps the withdrawn notes out of a run, or restores them."""
 
 from parallax_walk.notes.digests import KEY_BYTES
+from parallax_walk.notes.merge.conflicts import Conflict
 from parallax_walk.notes.merge.evidence import format_prefix_test
+from parallax_walk.notes.merge.heads import ConflictList
+from parallax_walk.notes.merge.options import DeletedNotes
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS
 from parallax_walk.notes.merge.staging import Row, Stage
-from parallax_walk.notes.store.tables import LACKS_PATIENT
+from parallax_walk.notes.migrations.entries import is_from_version_3
+from parallax_walk.notes.store.tables import IS_UNIDENTIFIED_TEXT, LACKS_PATIENT
 from parallax_walk.notes.withdrawals.entries import Entry, Kind, format_entry_test
 
 _SURVIVOR = "(SELECT coalesce(successor_id, unit_id) FROM units WHERE digest = {})"
@@ -17,14 +21,24 @@ OR EXISTS (SELECT 1 FROM withdrawal_entries WHERE kind = '{Kind.TEXT_OF_PATIENT}
     AND {_SURVIVOR.format(f"substr(value, {KEY_BYTES + 1})")} = {_SURVIVOR.format("patient")}))"""
 
 
-def exclude_withdrawn_rows(stage: Stage) -> int:
+def exclude_withdrawn_rows(
+    stage: Stage, answer: DeletedNotes | None, conflicts: ConflictList
+) -> int:
     """Erase the stored form of each current row that is withdrawn. Count the withdrawn rows."""
     tables, withdrawals, row_count = stage.tables, stage.patients.withdrawals, 0
     if not tables.writer.read_integer("SELECT 1 FROM withdrawal_entries"):
         return 0
     for row in stage.read_rows(f"staged WHERE action IN {LIVE_ACTIONS} AND {_IS_WITHDRAWN}"):
+        entries = list(filter(withdrawals.is_withdrawn, _list_entries(stage, row)))
+        if _may_be_original(stage, row, entries):
+            if answer == DeletedNotes.KEEP:
+                withdrawals.clear_entries(entries)
+                continue
+            if answer is None:
+                conflicts.add_conflict(Conflict.REMOVED_TEXT, row.row_id)
+            withdrawals.record_entries([(Kind.NOTE_ID, row.key)])
         row_count += 1
-        withdrawals.clear_entries((Kind.UNMATCHED, value) for _, value in _list_entries(stage, row))
+        withdrawals.clear_entries((Kind.UNMATCHED, value) for _, value in entries)
         tables.execute("DELETE FROM outdated_rows WHERE row_id = ?", (row.row_id,))
         if tables.execute("DELETE FROM current_rows WHERE row_id = ?", (row.row_id,)).rowcount:
             _erase_stored_forms(stage, row)
@@ -34,9 +48,12 @@ def exclude_withdrawn_rows(stage: Stage) -> int:
 def restore_rows(stage: Stage) -> None:
     """Undo the withdrawals that keep out a staged row, and those of the rows' patients."""
     for row in stage.read_rows(f"staged WHERE {_IS_WITHDRAWN}"):
-        # A retracted note may have a later version.
-        retracted: list[Entry] = [(Kind.PATIENT_NOTE_ID, row.key)]
-        entries = _list_entries(stage, row) if row.change.is_live else retracted
+        entries = _list_entries(stage, row)
+        if not row.change.is_live:
+            # It restores nothing, but a restored patient may get a later version of this note.
+            if not stage.patients.withdrawals.is_withdrawn((Kind.PATIENT_NOTE_ID, row.key)):
+                continue
+            entries = [entry for entry in entries if entry[0] not in (Kind.PATIENT, Kind.NOTE_ID)]
         stage.patients.withdrawals.clear_entries(entries)
     rows = stage.tables.execute(f"SELECT patient FROM staged WHERE action IN {LIVE_ACTIONS}")
     stage.patients.restore_patients(number for (number,) in rows)
@@ -53,6 +70,18 @@ def _list_entries(stage: Stage, row: Row) -> list[Entry]:
     ]
 
 
+def _may_be_original(stage: Stage, row: Row, entries: list[Entry]) -> bool:
+    """Whether only a double entry's text withdraws a note that has existed beside it."""
+    tables, kinds = stage.tables, {kind for kind, _ in entries} - {Kind.TEXT_WITHOUT_PATIENT}
+    if kinds != {Kind.TEXT_OF_PATIENT} or row.id_digest is None:
+        return False
+    query = "SELECT 1 FROM current_rows WHERE row_id = ?"
+    return bool(tables.writer.read_integer(query, row.row_id)) and (
+        tables.find_note("id_digest = ?", row.key) is not None
+        or any(is_from_version_3(stage.patients.withdrawals, entry) for entry in entries)
+    )
+
+
 def _erase_stored_forms(stage: Stage, row: Row) -> None:
     """An earlier export may have had the note without its patient or its identifier."""
     tables, withdrawals = stage.tables, stage.patients.withdrawals
@@ -62,5 +91,4 @@ def _erase_stored_forms(stage: Stage, row: Row) -> None:
     ):
         withdrawals.delete_note(note)
     for digest in (text_digest, patient):
-        condition = f"text_digest = ? AND unit_id = {_SURVIVOR.format('?')} AND id_digest IS NULL"
-        withdrawals.withdraw_notes(condition, text_digest, digest)
+        withdrawals.withdraw_notes(IS_UNIDENTIFIED_TEXT, text_digest, digest)

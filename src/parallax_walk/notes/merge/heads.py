@@ -17,6 +17,7 @@ from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION, Change
 from parallax_walk.notes.merge.staging import Row, Stage
 from parallax_walk.notes.migrations.versions import convert_heads
 from parallax_walk.notes.readers.report import MAX_LISTED_PROBLEM_COUNT
+from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID, Source
 from parallax_walk.notes.store.tables import NoteTables
 
 _HEAD_COLUMNS = "key, patient, text_digest, action, min_version, max_version, source_id"
@@ -97,6 +98,8 @@ class HeadMerger:
     def __init__(self, stage: Stage, options: MergeOptions, conflicts: ConflictList) -> None:
         self._stage, self._options, self._conflicts = stage, options, conflicts
         self._tables, self._patients = stage.tables, stage.patients
+        # The notes for which a stored answer has prevailed over this run's.
+        self.overruled_count = 0
         self._import_version = encode_time_version(time.time_ns() // 1000)
 
     def merge_rows(self) -> None:
@@ -111,8 +114,14 @@ class HeadMerger:
         changes, row_ids = self._collect_changes(key, stored, rows)
         candidates = rule.merge_changes(changes)
         heads = resolve_heads(candidates, changes, self._options, find_patient)
-        policy = self._stage.get_source(rows[0].change.source_id).policy
-        if heads is not Conflict.WITHIN_RUN and not policy.trusts_note_ids:
+        if changes.resolutions and (self._options.deleted_notes or self._options.conflicts):
+            unanswered = rule.merge_changes(changes._replace(resolutions=frozenset()))
+            other_heads = resolve_heads(unanswered, changes, self._options, find_patient)
+            self.overruled_count += isinstance(other_heads, set) and other_heads != heads
+        source = self._stage.get_source(rows[0].change.source_id)
+        if self._has_other_prefix(source, changes):
+            heads = Conflict.OTHER_PREFIX
+        elif heads is not Conflict.WITHIN_RUN and not source.policy.trusts_note_ids:
             heads = find_key_conflict(changes, find_patient) or heads
         if isinstance(heads, Conflict):
             new_ids = (row_ids[head] for head in candidates.difference(changes.stored))
@@ -133,22 +142,39 @@ class HeadMerger:
         others = {*changes.stored, *changes.incoming} - heads
         if others or heads != stored:
             write_heads(self._tables, key, heads, others)
+        if any(head.is_deletion for head in changes.stored):
+            new_heads = {head for head in new_heads if head.is_live}
         self._mark_rows(rows, row_ids, heads, new_heads)
+
+    def _has_other_prefix(self, source: Source, changes: Changes) -> bool:
+        """The identifier 17 under the prefix R has the key of another source's R17."""
+        return any(
+            head.source_id not in (source.source_id, EARLIER_SOURCE_ID)
+            and self._stage.get_source(head.source_id).key_prefix != source.key_prefix
+            and any(change.text_digest != head.text_digest for change in changes.incoming)
+            for head in changes.stored
+        )
 
     def _collect_changes(
         self, key: bytes, stored: set[Head], rows: list[Row]
     ) -> tuple[Changes, dict[Head, int]]:
         """Also return the `row_id` of each incoming change."""
         execute, incoming = self._tables.execute, {row.change for row in rows}
-        stored = convert_heads(stored, incoming, self._stage.get_source(rows[0].change.source_id))
+        source = self._stage.get_source(rows[0].change.source_id)
+        stored = convert_heads(stored, incoming, source)
         history = set(execute("SELECT patient, text_digest FROM history WHERE key = ?", (key,)))
-        if self._options.restores_withdrawn and any(change.is_live for change in incoming):
-            if deletions := {head for head in stored if head.is_deletion}:
-                stored = stored - deletions
-                history |= {(head.patient, b"") for head in deletions}
+        options = self._options
+        is_restored = options.restores_withdrawn and any(change.is_live for change in incoming)
+        if is_restored:
+            history |= {(head.patient, b"") for head in stored if head.is_deletion}
+            stored = {head for head in stored if not head.is_deletion}
+        if is_restored or (
+            options.replaces_answers and (options.deleted_notes or options.conflicts)
+        ):
             execute("DELETE FROM resolutions WHERE key = ?", (key,))
         digests = execute("SELECT digest FROM resolutions WHERE key = ?", (key,))
-        changes = Changes(stored, incoming, history, {digest for (digest,) in digests})
+        has_versions = bool(source.contract and source.contract.version_scale)
+        changes = Changes(stored, incoming, history, {item for (item,) in digests}, has_versions)
         row_ids = {
             rule.bound_deletion(row.change, changes, self._import_version): row.row_id
             for row in rows

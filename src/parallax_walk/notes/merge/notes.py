@@ -1,8 +1,10 @@
 """Makes the stored notes agree with the heads that a run has changed."""
 
+from parallax_walk.notes.changes import Action
 from parallax_walk.notes.merge.conflicts import Conflict
-from parallax_walk.notes.merge.heads import ConflictList
+from parallax_walk.notes.merge.heads import ConflictList, write_heads
 from parallax_walk.notes.merge.options import MergeCounts
+from parallax_walk.notes.merge.rule import UNKNOWN_VERSION, Head
 from parallax_walk.notes.merge.staging import Row, Stage
 from parallax_walk.notes.merge.units import retract_linked_copies
 from parallax_walk.notes.note import is_example
@@ -58,6 +60,7 @@ class NoteUpdater:
             deleted_count = tables.deleted_count
             for note in tables.drain_notes("id_digest = ?", row.key):
                 tables.retire_note(note)
+                self._mark_retracted_text(note, row)
             if tables.deleted_count == deleted_count:
                 while copy := self._find_copy(row, "id_digest IS NULL"):
                     tables.retire_note(copy)
@@ -80,6 +83,14 @@ class NoteUpdater:
         for row in self._stage.read_rows("unreadable_rows CROSS JOIN staged USING (row_id)"):
             if tables.find_note("id_digest = ?", row.key):
                 self._conflicts.add_conflict(Conflict.UNREADABLE, row.row_id)
+
+    def _mark_retracted_text(self, note: StoredNote, row: Row) -> None:
+        """Make a source without identifiers ask before it stores this text again."""
+        tables = self._tables
+        if not tables.find_note("text_digest = ? AND unit_id = ?", note.text_digest, note.unit_id):
+            key = note.text_digest + (note.patient or tables.key.digest_patient_id(""))
+            values = (Action.DELETE, UNKNOWN_VERSION, UNKNOWN_VERSION, row.change.source_id)
+            write_heads(tables, key, {Head(b"", note.text_digest, *values)}, ())
 
     def _add_notes(self, source: str) -> None:
         tables = self._tables

@@ -25,6 +25,7 @@ class Conflicts(StrEnum):
 class MergeOptions:
     is_snapshot: bool = False
     restores_withdrawn: bool = False
+    replaces_answers: bool = False
     trusts_note_ids: bool = False
     moved_notes: MovedNotes | None = None
     same_text: SamePatient | None = None

@@ -26,6 +26,8 @@ ON notes.unit_id = coalesce(successor_id, units.unit_id) WHERE digest = ? LIMIT 
 
 class Cause(StrEnum):
     KEY = "key"
+    TEXTS = "texts"
+    # One text of a withdrawn patient.
     TEXT = "text"
     # An earlier release has merged the two. They remain one unit until an answer denies that.
     EARLIER_MERGE = "earlier merge"
@@ -167,7 +169,7 @@ class Patients:
         holders = {node: unit_id for node in nodes if (unit_id := self.find_holder(node))}
         withdrawn, numbers = nodes & all_withdrawn, holders.keys() - all_withdrawn
         # A snapshot may have erased the texts that the other number now has in another split.
-        new_text_pairs = (pair for pair in edges if pair.cause == Cause.TEXT)
+        new_text_pairs = (pair for pair in edges if pair.cause == Cause.TEXTS)
         occupied = withdrawn.union(
             holders, *(edges[pair] for pair in new_text_pairs if pair in self.new_pairs)
         )

@@ -13,10 +13,14 @@ _REASONS = {
         "same-patient for a merge or a changed number, or --moved-notes other-patient if it was "
         "misfiled"
     ),
-    Cause.TEXT: (
-        "in {:,} case(s), two record numbers have texts that no other patient has; pass "
-        "--same-text same-patient for a merge or a changed number, or else --same-text "
+    Cause.TEXTS: (
+        "in {:,} case(s), two record numbers have several texts that no other patient has; pass "
+        "--same-text same-patient for a merge or a changed number, or else --moved-notes "
         "other-patient"
+    ),
+    Cause.TEXT: (
+        "in {:,} case(s), a record number and a removed one have a text that no other patient has; "
+        "pass --same-text same-patient to remove both, or --same-text other-patient for a template"
     ),
 }
 _SINGLE_ANSWER = ". The option decides all these cases, and `parallax data link` decides one"
@@ -44,6 +48,9 @@ def settle_questions(stage: Stage, options: MergeOptions) -> None:
         Cause.KEY: options.moved_notes.is_same_patient if options.moved_notes else None,
         Cause.TEXT: options.same_text == SamePatient.SAME_PATIENT if options.same_text else None,
     }
+    # A nightly job may declare that single texts are templates, which must not hide a new number.
+    is_policy = options.moved_notes and options.moved_notes.is_policy
+    answers[Cause.TEXTS] = answers[Cause.TEXT] or (None if is_policy else answers[Cause.KEY])
     query = f"SELECT patient, min(row_id) FROM staged WHERE action IN {LIVE_ACTIONS} GROUP BY 1"
     named = {patients.find_root(number): row_id for number, row_id in stage.tables.execute(query)}
 

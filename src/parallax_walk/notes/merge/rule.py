@@ -50,6 +50,8 @@ class Changes(NamedTuple):
     incoming: Set[Head]
     history: Set[Payload] = frozenset()
     resolutions: Set[bytes] = frozenset()
+    # Whether the source declares versions. Otherwise its deletions are final.
+    has_versions: bool = True
 
 
 def is_before(version: bytes, other: bytes) -> bool:
@@ -65,8 +67,8 @@ def bound_deletion(change: Head, changes: Changes, import_version: bytes) -> Hea
     """An undated deletion happened between the stored version and the import."""
     if change.min_version or not change.is_deletion:
         return change
-    has_versions = any(head.min_version for head in changes.stored | changes.incoming)
-    if change.action == Action.RESTRICT and not has_versions:
+    others = changes.stored | changes.incoming
+    if change.action == Action.RESTRICT and not any(head.min_version for head in others):
         return change
     starts = [head.min_version for head in changes.stored if head.is_deletion]
     # After a recreation, this may be the earlier deletion again.
@@ -132,11 +134,19 @@ def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
         )
         return head.is_live and has_equal_version and is_moved and is_replaced
     if other.is_deletion:
-        return other.min_version != UNKNOWN_VERSION
+        return other.min_version != UNKNOWN_VERSION and not _may_follow(head, other, changes)
     if other.max_version:
         # A row may lack a version until its first change, but an unknown text may be the latest.
         return other in changes.incoming or _is_known(head, changes.history)
     return is_replaced and head[:2] != other[:2]
+
+
+def _may_follow(head: Head, deletion: Head, changes: Changes) -> bool:
+    """Whether `head`, which lacks the version that its source declares, may be a recreation."""
+    if not (changes.has_versions and deletion.is_undated and deletion in changes.incoming):
+        return False
+    texts = {payload[1] for payload in (*changes.stored, *changes.history, deletion)}
+    return head.text_digest not in texts or RECREATED in changes.history
 
 
 def _is_known(head: Head, history: Set[Payload]) -> bool:

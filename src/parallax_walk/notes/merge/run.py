@@ -17,15 +17,18 @@ from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID, Source, add_sou
 
 
 def update_sources(
-    stage: Stage, contracts: Mapping[str, Contract], options: MergeOptions, replaces_answers: bool
+    stage: Stage, contracts: Mapping[str, Contract], options: MergeOptions
 ) -> list[Source]:
     """Store the contracts and the policies of the run's sources, and return these."""
     sources = [add_source(stage.sources, name) for name in contracts]
     for source in sources:
         stored, contract, policy = source.contract, contracts[source.name], source.policy
-        is_declared = stored and (replaces_answers or not stored.is_draft)
+        is_declared = stored and (options.replaces_answers or not stored.is_draft)
         if stored and is_declared and stored.version_scale not in ("", contract.version_scale):
-            for source_id in (source.source_id, *[EARLIER_SOURCE_ID] * policy.is_inherited):
+            for source_id in (
+                source.source_id,
+                *[EARLIER_SOURCE_ID] * bool(policy.earlier_format_version),
+            ):
                 invalidate_versions(stage.tables, source_id, bool(contract.version_scale))
         if options.moved_notes and options.moved_notes.is_policy:
             policy.moved_notes = options.moved_notes
@@ -44,15 +47,23 @@ def merge_run(
     conflicts, source_ids = ConflictList(stage), {source.source_id for source in sources}
     listed_count = patients.withdrawals.removed_count
     patients.update_units()
-    HeadMerger(stage, options, conflicts).merge_rows()
+    merger = HeadMerger(stage, options, conflicts)
+    merger.merge_rows()
     conflicts.raise_first()
+    if merger.overruled_count:
+        notices.append(
+            f"{merger.overruled_count:,} note(s) keep the opposite answer of an earlier run. To "
+            "change it, repeat the run with --replace-answers."
+        )
 
     updater = NoteUpdater(stage, counts, conflicts)
     updater.apply_deletions()
     if options.restores_withdrawn:
         exclusion.restore_rows(stage)
     patients.withdraw_linked_numbers()
-    counts.withdrawn_count = exclusion.exclude_withdrawn_rows(stage)
+    counts.withdrawn_count = exclusion.exclude_withdrawn_rows(
+        stage, options.deleted_notes, conflicts
+    )
     updater.apply_current_rows()
     conflicts.raise_first()
     retired_count = 0

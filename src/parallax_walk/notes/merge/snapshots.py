@@ -6,7 +6,7 @@ from parallax_walk.notes.changes import Action
 from parallax_walk.notes.digests import DIGEST_BYTES
 from parallax_walk.notes.merge.heads import read_heads, write_heads
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION, get_next_version
-from parallax_walk.notes.store.tables import NoteTables
+from parallax_walk.notes.store.tables import IS_UNIDENTIFIED_TEXT, NoteTables
 
 _SELECT_ABSENT_KEYS = f"""
 SELECT DISTINCT key FROM heads WHERE source_id IN ({{}}) AND action IN {LIVE_ACTIONS}
@@ -50,6 +50,5 @@ def _delete_text(tables: NoteTables, text_digest: bytes, patient: bytes) -> None
         return
     numbers = tables.list_numbers(unit.survivor_id) or [patient]
     if not any(head.is_live for item in numbers for head in read_heads(tables, text_digest + item)):
-        condition = "text_digest = ? AND unit_id = ? AND id_digest IS NULL"
-        for note in tables.drain_notes(condition, text_digest, unit.survivor_id):
+        for note in tables.drain_notes(IS_UNIDENTIFIED_TEXT, text_digest, unit.digest):
             tables.retire_note(note)

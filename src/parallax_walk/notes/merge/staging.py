@@ -13,9 +13,9 @@ from parallax_walk.notes.digests import (
     is_hash_held_out,
 )
 from parallax_walk.notes.merge.patients import Cause, Patients
-from parallax_walk.notes.merge.rule import Head
+from parallax_walk.notes.merge.rule import LIVE_ACTIONS, Head
 from parallax_walk.notes.migrations.digests import EarlierDigests
-from parallax_walk.notes.migrations.texts import select_text_hash
+from parallax_walk.notes.migrations.texts import restore_other_forms, select_text_hash
 from parallax_walk.notes.store.sources import Source, add_source
 from parallax_walk.notes.withdrawals.entries import SPLIT_KINDS, format_entry_test
 
@@ -75,7 +75,7 @@ class Stage:
         for table in _TABLES:
             self.tables.execute(f"CREATE TEMPORARY TABLE {table}")
 
-    def add_records(self, records: Iterable[Change | Link]) -> None:
+    def add_records(self, records: Iterable[Change | Link], restores_withdrawn: bool) -> None:
         rows: list[tuple[Any, ...]] = []
         texts: list[tuple[Any, ...]] = []
         batch_bytes = 0
@@ -83,6 +83,8 @@ class Stage:
             if isinstance(record, Link):
                 self._add_link(row_id, record)
                 continue
+            if restores_withdrawn and record.action in LIVE_ACTIONS:
+                restore_other_forms(self.patients.withdrawals, record)
             rows.append(row := self._encode_change(row_id, record))
             texts.append((row_id, record.text, row[1], row[4]))
             batch_bytes += _ROW_BYTES + len(record.text)

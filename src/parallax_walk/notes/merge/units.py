@@ -1,8 +1,8 @@
 """Gives the notes of linked record numbers one unit, and separates them when a link is undone."""
 
 from parallax_walk.notes.digests import KEY_BYTES
-from parallax_walk.notes.merge.rule import LIVE_ACTIONS
-from parallax_walk.notes.store.tables import NoteTables, Unit
+from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION
+from parallax_walk.notes.store.tables import IS_UNIDENTIFIED_TEXT, NoteTables, Unit
 from parallax_walk.notes.withdrawals.entries import Kind, Withdrawals
 
 _SELECT_MISPLACED_NOTES = """
@@ -19,6 +19,7 @@ unit_id = ?1 AND +id_digest IS NULL AND EXISTS (
     SELECT 1 FROM units CROSS JOIN heads AS deletion
     ON deletion.key = CAST(notes.text_digest || digest AS BLOB)
     WHERE (units.unit_id = ?1 OR successor_id = ?1) AND deletion.action NOT IN {LIVE_ACTIONS}
+        AND deletion.min_version != x'{UNKNOWN_VERSION.hex()}'
         AND NOT EXISTS (
             SELECT 1 FROM heads WHERE key = CAST(notes.text_digest || notes.patient AS BLOB)
                 AND min_version > deletion.max_version
@@ -56,7 +57,8 @@ def regroup_units(withdrawals: Withdrawals, groups: list[list[bytes]]) -> int:
     numbers = {unit.digest for unit in changed_units}
     for value in withdrawals.list_values(Kind.TEXT_OF_PATIENT) if numbers else ():
         if value[KEY_BYTES:] in numbers:
-            withdrawals.apply_entry(Kind.TEXT_OF_PATIENT, value)
+            digest = tables.key.digest_hash(tables.key.decrypt_hashes(value[:KEY_BYTES]))
+            withdrawals.withdraw_notes(IS_UNIDENTIFIED_TEXT, digest, value[KEY_BYTES:])
     return merged_count
 
 

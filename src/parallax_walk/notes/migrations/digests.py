@@ -36,8 +36,9 @@ SELECT form_index FROM forms WHERE form IN (SELECT digest FROM units)
         AND kind IN ('{Kind.PATIENT}', '{Kind.NOTE_ID}', '{Kind.PATIENT_NOTE_ID}'))"""
 # A unit of format version 2 takes the first spelling that is named, and others take its split.
 _NAME_FOLDED_UNIT = (
-    """UPDATE OR REPLACE heads SET key = CAST(text_digest || :digest AS BLOB), patient = :digest
-    WHERE key IN (SELECT CAST(text_digest || :folded AS BLOB) FROM notes
+    f"""UPDATE OR REPLACE heads SET patient = :digest,
+        key = iif(length(key) = {DIGEST_BYTES}, key, CAST(text_digest || :digest AS BLOB))
+    WHERE key IN (SELECT coalesce(id_digest, CAST(text_digest || :folded AS BLOB)) FROM notes
         WHERE unit_id = (SELECT unit_id FROM units WHERE digest = :folded))""",
     """UPDATE notes SET patient = :digest
     WHERE unit_id = (SELECT unit_id FROM units WHERE digest = :folded)""",
@@ -136,6 +137,10 @@ class EarlierDigests:
             folded_digest = key.digest_hash(hash_folded_patient_id(patient_id))
             for statement in _NAME_FOLDED_UNIT:
                 tables.execute(statement, {"digest": digest, "folded": folded_digest})
+            if other := tables.find_unit(
+                "folded_digest = ? AND digest != ?", folded_digest, digest
+            ):
+                self._withdrawals.record_answer(digest, other.digest, is_same_patient=False)
         is_known = tables.find_unit("digest = ? AND unit_id <= ?", digest, self._last_unit_id)
         forms: list[str] = []
         for form in (*own_forms, *self._list_guessed_forms(PATIENT_ID_KIND, patient_id, own_forms)):

@@ -24,13 +24,18 @@ def build_folded_entry(key: DigestKey, patient_id: str) -> Entry:
     return FOLDED_PATIENT, key.encrypt_hashes(hash_folded_patient_id(patient_id))
 
 
+def is_from_version_3(withdrawals: Withdrawals, entry: Entry) -> bool:
+    query = "SELECT 1 FROM withdrawal_entries WHERE kind = ? AND value = ? AND changed_ms < ?"
+    start_ms = withdrawals.read_version_4_start_ms()
+    return bool(withdrawals.tables.writer.read_integer(query, *entry, start_ms))
+
+
 def is_unverifiable(withdrawals: Withdrawals, entry: Entry) -> bool:
     """Format version 3 did not record whether a request had matched a note."""
     tables, (kind, value) = withdrawals.tables, entry
-    query = "SELECT 1 FROM withdrawal_entries WHERE kind = ? AND value = ? AND changed_ms < ?"
     return (
         kind in (Kind.NOTE_ID, Kind.PATIENT)
-        and bool(tables.writer.read_integer(query, *entry, withdrawals.read_version_4_start_ms()))
+        and is_from_version_3(withdrawals, entry)
         and withdrawals.read_state((Kind.UNMATCHED, value)) is None
         and tables.find_unit("digest = ?", value) is None
         and not tables.writer.read_integer("SELECT 1 FROM heads WHERE key = ?", value)

@@ -30,7 +30,7 @@ def convert_sources(writer: StoreWriter, format_version: int) -> None:
     for source_id, contract in enumerate(contracts, 1):
         is_trusted = (contract.kind == SourceKind.TABLE, contract.key_prefix) in trusted
         is_trusted |= answers.get("trusts_note_ids", False) and len(answers["tables"]) < 2
-        policy = Policy(trusts_note_ids=is_trusted, is_inherited=True)
+        policy = Policy(trusts_note_ids=is_trusted, earlier_format_version=format_version)
         write_source(writer, Source(source_id, contract.name, contract, policy))
     writer.execute("DELETE FROM settings WHERE name = 'answers'")
     writer.write_setting(_FORMAT_SETTING, format_version)
@@ -50,8 +50,8 @@ def check_inherited_sources(tables: NoteTables, sources: list[Source]) -> None:
         raise ImportRefusedError(
             None,
             "nothing was changed, because release 0.4.0 did not store how FHIR patients and "
-            "documents were identified, so these may be stored under other identifiers; import a "
-            "full export with --snapshot, or pass --trust-note-ids if subjects and documents have "
-            "the same ids as before the upgrade",
+            "documents were identified; pass --trust-note-ids if they have the same ids as before "
+            "the upgrade. Otherwise run `parallax data link` with both identifiers of each removed "
+            "patient, and import a full export with --snapshot",
         )
     tables.writer.write_setting(_FORMAT_SETTING, 0)

@@ -4,7 +4,7 @@ from parallax_walk.notes.changes import Change
 from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.note import list_equivalent_texts
 from parallax_walk.notes.store.tables import NoteTables
-from parallax_walk.notes.withdrawals.entries import Kind, format_entry_test
+from parallax_walk.notes.withdrawals.entries import Kind, Withdrawals, format_entry_test
 
 # Whether the form is withdrawn, whether it is this note's, and whether it has a split.
 _RANK_FORM = f"""SELECT
@@ -22,6 +22,20 @@ def list_text_forms(change: Change) -> list[bytes]:
     """Return the current form first."""
     earlier_forms = list_equivalent_texts(change.earlier_text) if change.earlier_text else []
     return list_equivalent_texts(change.text) + earlier_forms
+
+
+def restore_other_forms(withdrawals: Withdrawals, change: Change) -> None:
+    """Undo the withdrawal of each form of the text but the current one."""
+    tables, key = withdrawals.tables, withdrawals.tables.key
+    for form in list_text_forms(change)[1:]:
+        value, patient = (
+            key.encrypt_hashes(hash_text(form)),
+            key.digest_patient_id(change.patient or ""),
+        )
+        unit = tables.find_unit("digest = ?", patient)
+        numbers = tables.list_numbers(unit.survivor_id) if unit else [patient]
+        withdrawals.clear_entries((kind, value) for kind in (Kind.TEXT, Kind.TEXT_WITHOUT_PATIENT))
+        withdrawals.clear_entries((Kind.TEXT_OF_PATIENT, value + number) for number in numbers)
 
 
 def select_text_hash(

@@ -31,7 +31,8 @@ def convert_heads(stored: set[Head], incoming: Set[Head], source: Source) -> set
     heads = {head for head in stored if head.source_id != EARLIER_SOURCE_ID}
     for head in stored - heads:
         is_repeated = any(change.text_digest == head.text_digest for change in incoming)
-        if source.policy.is_inherited or is_repeated:
+        # Format version 3 stored no prefix, so a note without a patient may be any source's.
+        if is_repeated or source.policy.earlier_format_version > (0 if head.patient else 3):
             head = head._replace(source_id=source.source_id)
         if head.min_version.startswith((_TEXT_TYPE, _FLOAT_TYPE)):
             version_format = source.contract.version_format if source.contract else None

@@ -32,12 +32,12 @@ class MovedNotes(StrEnum):
 
 
 class Policy(msgspec.Struct):
-    """`is_inherited` marks a source that may have delivered the notes of an earlier release."""
+    """`earlier_format_version` is set for a source that an earlier release has imported."""
 
     moved_notes: MovedNotes = MovedNotes.ASK
     trusts_note_ids: bool = False
     has_snapshot: bool = False
-    is_inherited: bool = False
+    earlier_format_version: int = 0
 
 
 class Source(msgspec.Struct):
@@ -47,6 +47,10 @@ class Source(msgspec.Struct):
     name: str
     contract: Contract | None = None
     policy: Policy = msgspec.field(default_factory=Policy)
+
+    @property
+    def key_prefix(self) -> str:
+        return self.contract.key_prefix if self.contract else ""
 
 
 def read_sources(database: NotesDatabase) -> dict[str, Source]:

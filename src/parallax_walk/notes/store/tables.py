@@ -8,7 +8,9 @@ from parallax_walk.notes.digests import DigestKey
 from parallax_walk.notes.store.database import NUMBER_INDICES
 from parallax_walk.notes.store.writer import StoreWriter
 
-# A condition on a row of `notes`.
+# Conditions on a row of `notes`. The first takes the digests of a text and of a unit.
+IS_UNIDENTIFIED_TEXT = """text_digest = ? AND id_digest IS NULL
+    AND unit_id = (SELECT coalesce(successor_id, unit_id) FROM units WHERE digest = ?)"""
 LACKS_PATIENT = "NOT (SELECT is_patient FROM units WHERE units.unit_id = notes.unit_id)"
 # The `rowid` of a table that a query has created counts its rows from 1.
 _NUMBER_NOTES = (
@@ -124,8 +126,7 @@ class NoteTables:
 
     def move_note(self, note: StoredNote, unit_id: int) -> None:
         """The note keeps its split. `note` must be the current row, as for `delete_note`."""
-        if note.is_held_out not in (None, self.get_unit(note.unit_id).is_held_out):
-            self.execute("INSERT OR IGNORE INTO withheld_texts VALUES (?)", (note.text_digest,))
+        self._mark_if_withheld(note)
         self._release_numbers(note)
         self.execute(
             "UPDATE notes SET unit_id = ?, number = NULL, ordinal = NULL WHERE note_id = ?",
@@ -153,8 +154,11 @@ class NoteTables:
 
     def retire_note(self, note: StoredNote) -> None:
         """Delete a note that a restoration or a later version may store again in its split."""
-        if note.id_digest or note.is_held_out != self.get_unit(note.unit_id).is_held_out:
-            self.retain_split(note.id_digest or note.text_digest + note.patient, note.is_held_out)
+        if note.id_digest:
+            self.retain_split(note.id_digest, note.is_held_out)
+        elif self._mark_if_withheld(note):
+            for digest in (note.text_digest, note.text_digest + note.patient):
+                self.retain_split(digest, note.is_held_out)
         self.delete_note(note)
 
     def publish_changes(self) -> int:
@@ -194,6 +198,12 @@ class NoteTables:
         yield
         for statement in indices.values() if is_bulk else ():
             self.execute(statement)
+
+    def _mark_if_withheld(self, note: StoredNote) -> bool:
+        """Return whether the split of `note` is not that of its unit."""
+        if is_withheld := note.is_held_out not in (None, self.get_unit(note.unit_id).is_held_out):
+            self.execute("INSERT OR IGNORE INTO withheld_texts VALUES (?)", (note.text_digest,))
+        return is_withheld
 
     def _number_notes(self, is_held_out: int) -> None:
         parameters = {
