@@ -115,7 +115,7 @@ def check_deliveries(root, deliveries, events, kind, policy):
         for index, batches in enumerate(deliveries)
     ]
     accepted = list(filter(None, results))
-    assert all(result == results[0] for result in accepted), events
+    assert all(result == accepted[0] for result in accepted), events
     latest = {event.key: event.value for event in events if event.key is not None}
     for result in accepted[:1]:
         texts = sorted(text for unit in result[0] for text, _ in unit)
@@ -129,7 +129,6 @@ def split_batches(items, boundaries):
 
 
 def list_all_deliveries(items):
-    """The first has one batch."""
     for order in itertools.permutations(items):
         for boundaries in itertools.product((False, True), repeat=len(items) - 1):
             yield split_batches(order, boundaries)

@@ -286,7 +286,7 @@ def test_changed_number_beside_a_misfiled_note_asks(tmp_path, moved_count):
     link_numbers(tmp_path, 1, 2, "--different")
     prepare_rows(tmp_path, *rows, options=["--moved-notes=same-patient"])
     assert list_units(tmp_path) == [["a", "b"], ["c", "d", "misfiled"]]
-    assert run_remove(tmp_path, "--patient=1")["removed_count"] == 2
+    assert run_remove(tmp_path, "--patient=1", *SAME)["removed_count"] == 2
 
 
 def test_merge_keeps_equal_texts_with_different_identifiers(tmp_path):

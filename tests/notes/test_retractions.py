@@ -73,7 +73,9 @@ def test_superseded_text_that_shares_only_an_identifier_asks(tmp_path):
     prepare_resources(tmp_path, build_document("a", **fields))
     superseded = build_document("VOID a", status="superseded", **fields)
     assert "successor" in prepare_resources(tmp_path, superseded)["error"]
-    assert prepare_resources(tmp_path, superseded, build_document("b", **fields))["error"] is None
+    successor = build_document("b", **fields)
+    assert "export it with its id" in prepare_resources(tmp_path, superseded, successor)["error"]
+    prepare_resources(tmp_path, superseded, successor, options=["--skip-bad-rows"])
     assert read_all_notes(tmp_path) == ["b"]
 
 
@@ -318,7 +320,7 @@ def test_equal_subject_ids_of_two_servers_ask_once(tmp_path):
         bundle = wrap_entries({"resource": document, "fullUrl": "https://a.example/Document/1"})
         return prepare_resources(tmp_path, bundle, options=options)["error"]
 
-    for reference in ("Patient/1", "https://a.example/Patient/1"):
+    for reference in ("https://a.example/Patient/1", "Patient/1"):
         assert prepare_subject(reference) is None
     assert "another server" in (prepare_subject("https://b.example/Patient/1") or "")
     for options in (["--server-alias=b.example"], []):

@@ -59,7 +59,7 @@ def test_changed_number_with_template_texts_needs_a_link_or_a_snapshot(tmp_path,
         link_numbers(tmp_path, 1, 2)
     options = NO_HELD_OUT if is_linked else [*NO_HELD_OUT, "--snapshot"]
     store_rows(tmp_path, *other_rows, *((2, "", text) for text in texts), options=options)
-    assert len(list_units(tmp_path)) == 2 and texts in list_units(tmp_path)
+    assert len(list_units(tmp_path)) == 4 and texts in list_units(tmp_path)
 
 
 def test_inherited_text_sets_no_split_of_new_patients(tmp_path):

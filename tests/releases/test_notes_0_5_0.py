@@ -99,6 +99,9 @@ def test_old_export_undoes_nothing(sites, name, export, outdated_count, withdraw
 def test_new_directory_takes_over_splits_deletions_and_answers(sites, name, exports):
     for export in exports:
         import_file(sites[name], export, "--skip-bad-rows", output="new")
+    if name == "nightly":
+        content = "mrn,text\n150,<fie\u0300vre>\n".encode()
+        import_file(sites[name], "c.csv", "--source=texts", content=content, output="new")
     assert read_splits(sites[name], "new") == read_splits(sites[name])
 
 

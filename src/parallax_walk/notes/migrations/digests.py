@@ -38,7 +38,8 @@ SELECT form_index FROM forms WHERE form IN (SELECT digest FROM units)
 _NAME_FOLDED_UNIT = (
     f"""UPDATE OR REPLACE heads SET patient = :digest,
         key = iif(length(key) = {DIGEST_BYTES}, key, CAST(text_digest || :digest AS BLOB))
-    WHERE key IN (SELECT coalesce(id_digest, CAST(text_digest || :folded AS BLOB)) FROM notes
+    WHERE (key, text_digest) IN (
+        SELECT coalesce(id_digest, CAST(text_digest || :folded AS BLOB)), text_digest FROM notes
         WHERE unit_id = (SELECT unit_id FROM units WHERE digest = :folded))""",
     """UPDATE notes SET patient = :digest
     WHERE unit_id = (SELECT unit_id FROM units WHERE digest = :folded)""",
