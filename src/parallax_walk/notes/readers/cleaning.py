@@ -42,6 +42,8 @@ _RESIDUES = {
     "<": {"XML tags": re.compile(r"<(?:!\[CDATA\[|/(?:content|paragraph|text)>)")},
     "_": {"spreadsheet escapes such as _x000D_": re.compile(r"_x00[0-9A-Fa-f]{2}_")},
     "=": {"quoted-printable escapes such as =0D": re.compile(r"=0[AD]=0[AD]|=[CE][0-9A-F]=[89AB]")},
+    "*": {"Markdown emphasis": re.compile(r"\*(?<!\*\*)\*[A-Za-z][^*]{0,200}\*\*(?![*\]])")},
+    "\x1b": {"terminal escapes": re.compile("\x1b")},
     "\xc3": {_MISREAD_UTF8: re.compile("\xc3[\x80-\xbf]")},
     "\xc2": {_MISREAD_UTF8: re.compile("\xc2[\xa0-\xbf]")},
     "\xe2": {_MISREAD_UTF8: re.compile("\xe2[\u20ac\x80]")},

@@ -44,17 +44,13 @@ class LineTable:
         groups = itertools.groupby(self._connection.execute(query), lambda values: values[:2])
         for (_, is_incomplete), group in groups:
             versions: dict[object, list[Line]] = {}
-            character_count, drafts = 0, []
+            character_count = 0
             for *_, number, file, data in group:
                 row = pickle.loads(data)
                 if (character_count := character_count + len(row.note)) > 4 * MAX_NOTE_CHARACTERS:
                     row.note = ""
                 key = (row.interval, normalize_identifier(row.patient_id or ""))
-                if row.action is None:
-                    drafts.append(row)
-                    yield file, row
-                else:
-                    versions.setdefault(key, []).append(Line(number, file, row))
+                versions.setdefault(key, []).append(Line(number, file, row))
             first_number = min([1, *(lines[0].number for lines in versions.values())])
             defects = [_find_defect(lines, first_number) for lines in versions.values()]
             if character_count > 4 * MAX_NOTE_CHARACTERS:
@@ -65,17 +61,10 @@ class LineTable:
                     reason = f"a line of this row's note {defect}; {_REMEDY}"
                     for line in lines:
                         yield line.file, BadRow(line.row.position, reason, is_uncertain=True)
-                elif not _has_draft_line(lines, drafts):
+                else:
                     _, file, row = lines[0]
                     row.note = "\n".join({n: str(other.note) for n, _, other in lines}.values())
                     yield file, row
-
-
-def _has_draft_line(lines: list[Line], drafts: list[SourceNote]) -> bool:
-    """Such a note is a draft as a whole. Drafts that repeat a number are another version."""
-    intervals = (NO_INTERVAL, lines[0].row.interval)
-    numbers = {row.line_number for row in drafts if row.interval in intervals}
-    return bool(numbers) and numbers.isdisjoint(line.number for line in lines)
 
 
 def _find_defect(lines: list[Line], first_number: int) -> str | None:

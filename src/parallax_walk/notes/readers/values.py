@@ -52,11 +52,9 @@ def read_values(
     if columns.get("status") and not source.options.is_removal:
         status = None if layout.status is None else values[layout.status]
         row.action = read_action(position, status, source)
-        if row.action is None and layout.line is None:
+        if row.action is None:
             return row
     problem = _read_cells(row, values, layout, source)
-    if row.action is None:
-        return row
     if problem and row.note_id and columns.get("line"):
         return problem._replace(incomplete_note_ids=(row.note_id,))
     return problem or row
@@ -66,9 +64,6 @@ def _read_cells(
     row: SourceNote, values: Sequence[Any], layout: Layout, source: Source
 ) -> BadRow | None:
     position = row.position
-    if layout.line is not None and row.note_id:
-        match = _LINE_NUMBER.fullmatch(read_identifier(values[layout.line]) or "")
-        row.line_number = int(match[1]) if match else None
     try:
         row.note = _read_note(row, values, layout)
     except ValueError as error:
@@ -91,8 +86,11 @@ def _read_cells(
             )
             return BadRow(position, reason, is_uncertain=True)
     if layout.line is None or row.is_deletion or not isinstance(row.note, str):
-        row.line_number = None
-    elif row.line_number is None and (row.note or values[layout.line] is not None):
+        return None
+    match = _LINE_NUMBER.fullmatch(read_identifier(values[layout.line]) or "")
+    if match and row.note_id:
+        row.line_number = int(match[1])
+    elif row.note or values[layout.line] is not None:
         reason = (
             "no line number or no note identifier; pass --note-id-column NAME, or "
             "--line-column '' if each row is a note"
