@@ -26,6 +26,7 @@ from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.notes.dataset import open_notes
 
 READ_COUNT = 10_000
+PROGRAM = Path(sys.executable).with_name("parallax")
 
 
 def write_source(path: Path, note_count: int, note_bytes: int, patient_count: int) -> None:
@@ -51,10 +52,10 @@ def write_source(path: Path, note_count: int, note_bytes: int, patient_count: in
             file.writelines(json.dumps({id_column: key, "text": note}) + "\n" for key, note in rows)
 
 
-def measure_command(*arguments: object) -> tuple[float, int]:
+def measure_command(*arguments: object, program: Path = PROGRAM) -> tuple[float, int]:
     """Return the seconds and the peak megabytes of `parallax data`, with its start."""
     start = time.perf_counter()
-    command = [Path(sys.executable).with_name("parallax"), "data", *map(str, arguments)]
+    command = [program, "data", *map(str, arguments)]
     process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
     _, exit_status, usage = os.wait4(process.pid, 0)
     if exit_status != 0:

@@ -14,26 +14,24 @@ from parallax_walk.notes.merge.conflicts import Conflict, find_key_conflict, res
 from parallax_walk.notes.merge.options import MergeOptions
 from parallax_walk.notes.merge.patients import Cause
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION, Changes, Head
-from parallax_walk.notes.merge.staging import Row, Stage
+from parallax_walk.notes.merge.staging import HEAD_COLUMNS, Row, Stage
 from parallax_walk.notes.migrations.versions import convert_heads
 from parallax_walk.notes.readers.report import MAX_LISTED_PROBLEM_COUNT
 from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID, Source
 from parallax_walk.notes.store.tables import NoteTables
 
-_HEAD_COLUMNS = "key, patient, text_digest, action, min_version, max_version, source_id"
-_STAGED_COLUMNS = ", ".join(f"staged.{name}" for name in _HEAD_COLUMNS.split(", "))
+_STAGED_COLUMNS = ", ".join(f"staged.{name}" for name in HEAD_COLUMNS.split(", "))
 _FIRST, _REPEATED, _CONTESTED = range(3)
 _MERGE_SINGLE_CHANGES = (
     f"""CREATE TEMPORARY TABLE staged_keys AS SELECT staged.key, row_id, CASE
-        WHEN row_count > 1 OR action NOT IN {LIVE_ACTIONS} THEN {_CONTESTED}
+        WHEN count(*) > 1 OR action NOT IN {LIVE_ACTIONS} THEN {_CONTESTED}
         WHEN EXISTS (SELECT 1 FROM heads WHERE key = staged.key) THEN iif(
-            EXISTS (SELECT 1 FROM heads WHERE ({_HEAD_COLUMNS}) = ({_STAGED_COLUMNS})),
+            EXISTS (SELECT 1 FROM heads WHERE ({HEAD_COLUMNS}) = ({_STAGED_COLUMNS})),
             {_REPEATED}, {_CONTESTED})
         WHEN EXISTS (SELECT 1 FROM history
             WHERE key = staged.key AND patient NOT IN (x'', staged.patient)) THEN {_CONTESTED}
         ELSE {_FIRST} END AS state
-    FROM (SELECT row_id, count(*) AS row_count FROM staged GROUP BY key)
-    CROSS JOIN staged USING (row_id)""",
+    FROM staged GROUP BY key""",
     # The rows that are heads, at most one for each note.
     "CREATE TEMPORARY TABLE current_rows (row_id INTEGER PRIMARY KEY)",
     # The rows that give a note a patient whom it has not had.
@@ -45,7 +43,7 @@ _MERGE_SINGLE_CHANGES = (
     f"""INSERT INTO current_rows
     SELECT row_id FROM staged_keys WHERE state != {_CONTESTED} ORDER BY 1""",
     f"""INSERT INTO heads SELECT {_STAGED_COLUMNS}, 0
-    FROM staged_keys CROSS JOIN staged USING (row_id) WHERE state = {_FIRST}""",
+    FROM staged INDEXED BY staged_by_key WHERE +row_id IN new_rows""",
 )
 
 

@@ -8,7 +8,7 @@ from parallax_walk.notes.merge.rule import UNKNOWN_VERSION, Head
 from parallax_walk.notes.merge.staging import Row, Stage
 from parallax_walk.notes.merge.units import retract_linked_copies
 from parallax_walk.notes.note import is_example
-from parallax_walk.notes.store.database import DIGEST_INDICES
+from parallax_walk.notes.store.database import DIGEST_INDICES, NUMBER_INDICES
 from parallax_walk.notes.store.tables import StoredNote
 
 # A truncated text may end in an ellipsis or in a replacement character.
@@ -96,7 +96,7 @@ class NoteUpdater:
         tables = self._tables
         tables.execute(f"CREATE TEMPORARY TABLE added AS SELECT row_id FROM {source}")
         added_count = tables.writer.read_integer("SELECT max(rowid) FROM added")
-        with tables.rebuild_indices(DIGEST_INDICES, added_count):
+        with tables.rebuild_indices(DIGEST_INDICES | NUMBER_INDICES, added_count):
             for statement in _ADD_NOTES:
                 tables.execute(statement, {"last_note_id": tables.last_note_id})
         tables.last_note_id += added_count

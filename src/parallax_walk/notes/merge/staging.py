@@ -3,11 +3,13 @@
 import functools
 import itertools
 from collections.abc import Iterable, Iterator
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from parallax_walk.notes.changes import Change, ImportRefusedError, Link
 from parallax_walk.notes.digests import (
     DIGEST_BYTES,
+    KEY_BYTES,
+    NOTE_ID_KIND,
     hash_folded_patient_id,
     hash_text,
     is_hash_held_out,
@@ -19,17 +21,16 @@ from parallax_walk.notes.migrations.texts import restore_other_forms, select_tex
 from parallax_walk.notes.store.sources import Source, add_source
 from parallax_walk.notes.withdrawals.entries import SPLIT_KINDS, format_entry_test
 
-_BATCH_BYTES, _ROW_BYTES = 4 << 20, 512
+_BATCH_BYTES, _ROW_BYTES = 1 << 19, 512
 _CACHED_PATIENT_COUNT = 1 << 18
 _TABLES = (
     # `text_value` is the encrypted hash of the text, and `text_split` the split of that hash.
-    f"""staged (row_id INTEGER PRIMARY KEY, key, text_value, patient, text_digest, action,
-        min_version, max_version, source_id, text_split, file_index, position,
+    f"""staged (row_id INTEGER PRIMARY KEY, key, patient, text_digest, action,
+        min_version, max_version, source_id, text_split, file_index, position, text_value,
         id_digest AS (iif(length(key) = {DIGEST_BYTES}, key, NULL)))""",
     "staged_texts (row_id INTEGER PRIMARY KEY, text)",
 )
-_ROW_COLUMNS = """staged.row_id, key, text_value, patient, text_digest, action, min_version,
-    max_version, source_id"""
+HEAD_COLUMNS = "key, patient, text_digest, action, min_version, max_version, source_id"
 # A full export repeats most notes, and their texts need no temporary space.
 _INSERT_TEXT = """INSERT INTO staged_texts SELECT ?, ?
 WHERE NOT EXISTS (SELECT 1 FROM notes WHERE id_digest = ? AND +text_digest = ?)"""
@@ -76,8 +77,7 @@ class Stage:
             self.tables.execute(f"CREATE TEMPORARY TABLE {table}")
 
     def add_records(self, records: Iterable[Change | Link], restores_withdrawn: bool) -> None:
-        rows: list[tuple[Any, ...]] = []
-        texts: list[tuple[Any, ...]] = []
+        batch: dict[int, Change] = {}
         batch_bytes = 0
         for row_id, record in enumerate(self._earlier_digests.convert_records(records), 1):
             if isinstance(record, Link):
@@ -85,20 +85,20 @@ class Stage:
                 continue
             if restores_withdrawn and record.action in LIVE_ACTIONS:
                 restore_other_forms(self.patients.withdrawals, record)
-            rows.append(row := self._encode_change(row_id, record))
-            texts.append((row_id, record.text, row[1], row[4]))
+            batch[row_id] = record
             batch_bytes += _ROW_BYTES + len(record.text)
             if batch_bytes > _BATCH_BYTES:
-                self._write_batch(rows, texts)
-                rows, texts, batch_bytes = [], [], 0
-        self._write_batch(rows, texts)
+                self._write_batch(batch)
+                batch, batch_bytes = {}, 0
+        self._write_batch(batch)
         self._register_patient.cache_clear()
-        self.tables.execute("CREATE INDEX staged_by_key ON staged (key)")
+        self.tables.execute(f"CREATE INDEX staged_by_key ON staged ({HEAD_COLUMNS})")
 
     def read_rows(self, source: str) -> Iterator[Row]:
         """`source` is the end of a query, which includes the table `staged`."""
-        for row in self.tables.execute(f"SELECT {_ROW_COLUMNS} FROM {source}"):
-            yield Row(row[0], row[1], row[2], Head(*row[3:]))
+        query = f"SELECT staged.row_id, text_value, {HEAD_COLUMNS} FROM {source}"
+        for row_id, text_value, key, *change in self.tables.execute(query):
+            yield Row(row_id, key, text_value, Head(*change))
 
     def read_text(self, row_id: int) -> bytes:
         [(text,)] = self.tables.execute("SELECT text FROM staged_texts WHERE row_id = ?", (row_id,))
@@ -126,30 +126,38 @@ class Stage:
         remainder = f" and {count - len(row_ids):,} more" if count > len(row_ids) else ""
         return ImportRefusedError(locations + remainder, reason)
 
-    def _encode_change(self, row_id: int, change: Change) -> tuple[Any, ...]:
-        key = self.tables.key
-        text_hash = split_hash = hash_text(change.text)
-        patient = self._register_patient(change.patient) if change.patient else b""
-        id_digest = None if change.key is None else key.digest_note_id(change.key)
-        if change.earlier_text or not change.text.isascii():
-            text_hash = select_text_hash(self.tables, change, id_digest, patient)
-        text_digest = key.digest_hash(text_hash)
-        return (
-            row_id,
-            id_digest or text_digest + (patient or self._no_patient),
-            key.encrypt_hashes(text_hash),
-            patient,
-            text_digest,
-            int(change.action),
-            change.min_version,
-            change.max_version,
-            add_source(self.sources, change.source).source_id,
-            int(not patient and is_hash_held_out(split_hash, self._held_out_fraction)),
-            self._file_indices.setdefault(change.file, len(self._file_indices)),
-            change.position,
+    def _write_batch(self, batch: dict[int, Change]) -> None:
+        """The sqlite3 module binds a bytearray several times as fast as bytes."""
+        key, changes, files = self.tables.key, batch.values(), self._file_indices
+        patients = [
+            self._register_patient(item.patient) if item.patient else b"" for item in changes
+        ]
+        id_digests = key.digest_identifiers(
+            NOTE_ID_KIND, [item.key for item in changes if item.key]
         )
-
-    def _write_batch(self, rows: list[tuple[Any, ...]], texts: list[tuple[Any, ...]]) -> None:
+        next_id_digest = iter(_split_values(id_digests, DIGEST_BYTES)).__next__
+        hashes, rows, texts = [], [], []
+        for (row_id, change), patient in zip(batch.items(), patients, strict=True):
+            id_digest = next_id_digest() if change.key else None
+            text_hash = hash_text(change.text)
+            split = 0 if patient else int(is_hash_held_out(text_hash, self._held_out_fraction))
+            if change.earlier_text or not change.text.isascii():
+                text_hash = select_text_hash(self.tables, change, bytes(id_digest or b""), patient)
+            text_digest = bytearray(key.digest_hash(text_hash))
+            note_key = id_digest or text_digest + (patient or self._no_patient)
+            hashes.append(text_hash)
+            texts.append((row_id, bytearray(change.text), note_key, text_digest))
+            rows.append(
+                [
+                    *(row_id, note_key, bytearray(patient), text_digest, int(change.action)),
+                    *(bytearray(change.min_version), bytearray(change.max_version)),
+                    add_source(self.sources, change.source).source_id,
+                    *(split, files.setdefault(change.file, len(files)), change.position),
+                ]
+            )
+        values = _split_values(key.encrypt_hashes(b"".join(hashes)), KEY_BYTES)
+        for row, value in zip(rows, values, strict=True):
+            row.append(value)
         self.tables.writer.execute_many(f"INSERT INTO staged VALUES (?{', ?' * 11})", rows)
         self.tables.writer.execute_many(_INSERT_TEXT, texts)
 
@@ -172,3 +180,8 @@ class Stage:
         interval = (link.min_version, link.max_version) if link.key else (b"", b"")
         for other in {patient, *map(key.digest_patient_id, link.same_patients)}:
             execute(_INSERT_LINK, (digest, patient, other, *interval))
+
+
+def _split_values(data: bytes, size: int) -> list[bytearray]:
+    values = bytearray(data)
+    return [values[offset : offset + size] for offset in range(0, len(values), size)]
