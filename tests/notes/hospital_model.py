@@ -35,14 +35,11 @@ class ModelNote:
 
 
 class Export(NamedTuple):
-    """`moved_notes` is the true answer if the run asks why notes have moved."""
-
     name: str
     # A directory has the content of each file, by its relative path.
     content: bytes | dict[str, bytes]
     options: tuple[str, ...]
-    moved_notes: str | None
-    # The options that answer the other questions that the run may ask.
+    # The options that answer the questions that the run may ask.
     answers: tuple[str, ...] = ()
 
 
@@ -87,7 +84,7 @@ class HospitalModel:
         """A later version also brings a retracted note back."""
         note = self.generator.choice(self.notes)
         note.text, note.is_retracted = f"<{note.system} {note.note_id} {self.day + 1}>", False
-        return self._export_notes([note], "other-patient")
+        return self._export_notes([note])
 
     def retract_note(self):
         note = self._draw_note()
@@ -97,29 +94,25 @@ class HospitalModel:
     def merge_patients(self):
         source = self._draw_note().patient_id
         target = self.generator.choice([self._draw_note().patient_id, self._add_patient()])
-        return self._export_notes(self._merge_numbers(source, target), "same-patient")
+        return self._export_notes(self._merge_numbers(source, target))
 
     def refile_note(self):
         note, other = self.generator.choices(self.list_stored_notes(), k=2)
         note.patient_id = self.generator.choice([other.patient_id, self._add_patient()])
-        return self._export_notes([note], "other-patient")
+        return self._export_notes([note])
 
     def remove_patient(self):
-        """Return the arguments of `data remove`, with any number that the patient has had.
-
-        The second list answers a question: it names every number, and denies any other merge.
-        """
+        """Return the arguments of `data remove`, with any number that the patient has had."""
         patient_id = self.generator.choice(self.list_stored_notes()).patient_id
         self.removed_patient_ids.add(patient_id)
         numbers = [key for key, value in self.survivors.items() if value == patient_id]
-        answer = ["--moved-notes=other-patient", *(f"--patient={number}" for number in numbers)]
-        return [f"--patient={self.generator.choice(numbers)}"], answer
+        return [f"--patient={self.generator.choice(numbers)}"]
 
     def remove_note(self):
-        """Return the arguments of `data remove`, which needs no answer."""
+        """Return the arguments of `data remove`."""
         note = self.generator.choice(self.list_stored_notes())
         note.is_removed = True
-        return [f"--note-id={note.note_id}", f"--note-id-prefix={note.system}"], []
+        return [f"--note-id={note.note_id}", f"--note-id-prefix={note.system}"]
 
     def _merge_numbers(self, source, target):
         if source in self.removed_patient_ids:
@@ -146,7 +139,7 @@ class HospitalModel:
         self.notes.append(ModelNote(system, note_id, patient_id, f"<{system} {note_id}>", self.day))
         return self.notes[-1]
 
-    def _export_notes(self, changed_notes, moved_notes=None, is_first=False, full_export_rate=0.3):
+    def _export_notes(self, changed_notes, is_first=False, full_export_rate=0.3):
         self.day += 1
         for note in changed_notes:
             note.day = self.day
@@ -156,13 +149,8 @@ class HospitalModel:
             candidates = self.notes if is_full else changed_notes
             notes = [note for note in candidates if note.system == system]
             self.generator.shuffle(notes)
-            # The job keeps the answer about templates, which must not decide any move.
-            options = (
-                f"--note-id-prefix={system}",
-                "--same-text=other-patient",
-                *ANSWERS[system] * is_first,
-            )
-            exports.append(Export(*self._encode_notes(system, notes), options, moved_notes))
+            options = (f"--note-id-prefix={system}", *ANSWERS[system] * is_first)
+            exports.append(Export(*self._encode_notes(system, notes), options))
         return exports
 
     def _encode_notes(self, system, notes):

@@ -7,8 +7,6 @@ from tests.notes.note_files import build_document, encode_json_lines, encode_row
 
 
 class IrregularHospitalModel(HospitalModel):
-    """The first export passes `--same-text same-patient`, and the nightly job no such option."""
-
     def __init__(self, seed):
         super().__init__(seed)
         self.earlier_versions = []
@@ -36,7 +34,7 @@ class IrregularHospitalModel(HospitalModel):
             return []
         note.patient_id = other.patient_id
         notes = [note, *self._change_number(source)]
-        exports = self._export_notes(notes, "same-patient")
+        exports = self._export_notes(notes)
         return sorted(exports, key=lambda export: note.system not in export.options[0])
 
     def retract_under_new_number(self):
@@ -51,9 +49,7 @@ class IrregularHospitalModel(HospitalModel):
         note = self.generator.choice(notes)
         note.is_retracted = True
         self._change_number(note.patient_id)
-        return self._export_notes(
-            [note, self._add_note(note.system, note.patient_id)], "same-patient"
-        )
+        return self._export_notes([note, self._add_note(note.system, note.patient_id)])
 
     def add_template(self):
         """A patient gets a new note with the text of another patient's note."""
@@ -62,27 +58,15 @@ class IrregularHospitalModel(HospitalModel):
         if note.patient_id != other.patient_id:
             new_note.text = note.text
             self.templates.add(note.text)
-        return self._export_notes([new_note], "other-patient")
+        return self._export_notes([new_note])
 
     def _change_number(self, source):
         return self._merge_numbers(source, self._add_patient())
 
-    def _export_notes(self, changed_notes, moved_notes=None, is_first=False):
-        return [
-            export._replace(
-                options=(
-                    *(option for option in export.options if "--same-text" not in option),
-                    *["--same-text=same-patient"] * is_first,
-                ),
-                answers=(
-                    "--same-text=other-patient",
-                    "--deleted-notes=keep",
-                    "--double-entries=keep",
-                    "--patient-system=urn:mrn",
-                ),
-            )
-            for export in super()._export_notes(changed_notes, moved_notes, is_first)
-        ]
+    def _export_notes(self, changed_notes, is_first=False):
+        answers = ("--deleted-notes=keep", "--patient-system=urn:mrn")
+        exports = super()._export_notes(changed_notes, is_first)
+        return [export._replace(answers=answers) for export in exports]
 
     def _encode_notes(self, system, notes):
         owners = {(system, note.note_id, note.patient_id) for note in notes}

@@ -38,10 +38,10 @@ class ShardedHospitalModel(HospitalModel):
         notes = [note for note in notes if note.patient_id == patient_id]
         return [
             export._replace(options=(*export.options, "--restore-withdrawn"))
-            for export in self._export_notes(notes, "same-patient", full_export_rate=0)
+            for export in self._export_notes(notes, full_export_rate=0)
         ]
 
-    def draft_last_line(self):
+    def draft_addendum(self):
         note = self.generator.choice(self.list_stored_notes())
         self._draft_note = note
         exports = self._export_notes([note])
@@ -56,7 +56,7 @@ class ShardedHospitalModel(HospitalModel):
             patient = {"resourceType": "Patient", "id": str(note.patient_id), "link": links}
             meta = {"lastUpdated": f"{day}T{hour:02}:00"}
             self._earlier_entries.append({"resource": patient | {"meta": meta}})
-        return self._export_notes([note], "other-patient")
+        return self._export_notes([note])
 
     def revoke_replacement(self):
         note = self._draw_document()
@@ -65,14 +65,13 @@ class ShardedHospitalModel(HospitalModel):
         for day, is_retracted in ((self.day + 1, True), (self.day, False)):
             successor = replace(note, text="successor", day=day, is_retracted=is_retracted)
             self._earlier_entries.append({"resource": create_document(successor) | fields})
-        return self._export_notes([note], "other-patient")
+        return self._export_notes([note])
 
     def recreate_document(self):
         note = self._draw_document()
         request = {"method": "DELETE", "url": f"DocumentReference/{note.note_id}"}
         self._earlier_entries.append({"request": request})
-        exports = self._export_notes([note], "other-patient")
-        return [export._replace(answers=("--deleted-notes=keep",)) for export in exports]
+        return self._export_notes([note])
 
     def _draw_document(self):
         return self.generator.choice([note for note in self.notes if note.system == "fhir"])
@@ -86,7 +85,7 @@ class ShardedHospitalModel(HospitalModel):
             for number, text in enumerate(texts, 1):
                 rows.append(create_row(note, str) | {"line": number, "text": text})
             if note is self._draft_note:
-                rows[-1]["flag"] = "D"
+                rows.append(rows[-1] | {"flag": "D", "line": len(texts) + 1})
         files = {}
         for directory in "ab":
             self.generator.shuffle(rows)
@@ -97,7 +96,12 @@ class ShardedHospitalModel(HospitalModel):
 
     def _export_notes(self, *arguments, **options):
         exports = super()._export_notes(*arguments, **options)
-        return [item._replace(options=(*item.options, "--draft-status=D")) for item in exports]
+        return [
+            item._replace(
+                options=(*item.options, "--draft-status=D"), answers=("--deleted-notes=keep",)
+            )
+            for item in exports
+        ]
 
     def _encode_history(self, notes):
         entries = [{"resource": create_document(note)} for note in notes] + self._earlier_entries

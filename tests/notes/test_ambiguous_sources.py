@@ -80,8 +80,8 @@ AMBIGUOUS_SOURCES = {
 @pytest.mark.parametrize("name", AMBIGUOUS_SOURCES)
 def test_ambiguous_source_stores_nothing_and_names_the_option_that_settles_it(tmp_path, name):
     content, option, expected_notes = AMBIGUOUS_SOURCES[name]
-    (tmp_path / "valid.csv").write_bytes(encode_csv(["valid"]))
-    report = run_prepare(tmp_path, name, content.encode("cp1252"), str(tmp_path / "valid.csv"))
+    (tmp_path / "valid.txt").write_text("valid")
+    report = run_prepare(tmp_path, name, content.encode("cp1252"), str(tmp_path / "valid.txt"))
     assert option.partition("=")[0] in report["error"]
     assert read_all_notes(tmp_path) == []
     assert run_prepare(tmp_path, name, None, option)["error"] is None
@@ -241,11 +241,9 @@ def test_every_format_names_the_same_patient(tmp_path):
         "e.json": json.dumps({"resourceType": "Bundle", "entry": bundle}).encode(),
         "f.parquet": encode_table([{"meta": {"ward": "x", "subject_id": 42.0}, "text": "g"}]),
     }
-    # A later run would ask about b.jsonl, which differs from a.csv only in its patient column.
-    (tmp_path / "b.jsonl").write_bytes(sources["b.jsonl"])
-    run_prepare(tmp_path, "a.csv", sources["a.csv"], tmp_path / "b.jsonl", "--held-out-fraction=0")
     for name, content in sources.items():
-        assert run_prepare(tmp_path, name, content, "--held-out-fraction=0")["error"] is None
+        options = [f"--source={name}", "--held-out-fraction=0"]
+        assert run_prepare(tmp_path, name, content, *options)["error"] is None
     assert read_units(tmp_path)["training"] == [set("abcdefg"), {"other"}]
 
 
@@ -307,7 +305,7 @@ def test_header_among_its_rows_is_refused(tmp_path, first_line):
 @pytest.mark.parametrize("suffix", ["", "|"])
 def test_unquoted_separator_before_an_empty_last_column_is_refused(tmp_path, step, suffix):
     def prepare_lines(*rows):
-        content = "mrn|text|cosigner\n" + "".join(f"{row}{suffix}\n" for row in rows)
+        content = f"mrn|text|cosigner{suffix}\n" + "".join(f"{row}{suffix}\n" for row in rows)
         return run_prepare(tmp_path, "a.psv", content.encode())
 
     assert prepare_lines("1|a|x", "2|b|")["added_count"] == 2
@@ -315,14 +313,13 @@ def test_unquoted_separator_before_an_empty_last_column_is_refused(tmp_path, ste
     assert f"line {3 if step == 1 else 2}: has" in (error or "")
 
 
-@pytest.mark.parametrize("note_id", [[7], ["a", "b"], True])
+@pytest.mark.parametrize("note_id", [[7], ["a", "b"], True, False, [], [None], None, ""])
 def test_note_identifier_of_another_type_is_refused(tmp_path, note_id):
     content = json.dumps({"mrn": 1, "note_id": note_id, "text": "a"}).encode()
     assert "--note-id-column" in (run_prepare(tmp_path, "a.jsonl", content)["error"] or "")
     assert run_prepare(tmp_path, "a.jsonl", content, "--note-id-column=")["added_count"] == 1
 
 
-@pytest.mark.xfail(strict=True, reason="an exporter of trailing separators writes the same file")
 @pytest.mark.parametrize(
     "content",
     [
@@ -332,14 +329,26 @@ def test_note_identifier_of_another_type_is_refused(tmp_path, note_id):
     ],
 )
 def test_unquoted_separator_that_resembles_a_trailing_one_is_refused(tmp_path, content):
-    assert run_prepare(tmp_path, "a.psv", content)["error"]
+    assert "quote each field" in run_prepare(tmp_path, "a.psv", content)["error"]
+    assert read_all_notes(tmp_path) == []
 
 
-@pytest.mark.parametrize("step", [1, -1])
-@pytest.mark.parametrize(("text", "options"), [('"b"', []), ("b", ["--quoting=standard"])])
-def test_quoting_export_may_have_irregular_trailing_separators(tmp_path, step, text, options):
-    content = "mrn,text,cosigner\n" + "".join(["1,a,x,\n", f"2,{text},\n"][::step])
-    assert run_prepare(tmp_path, "a.csv", content.encode(), *options)["added_count"] == 2
+@pytest.mark.parametrize("option", ["--trailing-separators", "--quoting=standard"])
+@pytest.mark.parametrize(
+    "content",
+    [
+        b'mrn,text,cosigner\n1,a,x,\n2,"b",\n',
+        b"mrn,text,cosigner\n2,b,\n1,a,x,\n",
+        b"mrn|text|cosigner\n1|a|x|\n2|b||\n",
+        b"mrn|text|author|\n1|a|x|\n2|b|y",
+    ],
+)
+def test_trailing_separators_are_declared_once(tmp_path, content, option):
+    assert "--trailing-separators" in run_prepare(tmp_path, "a.csv", content)["error"]
+    assert run_prepare(tmp_path, "a.csv", content, option)["added_count"] == 2
+    assert read_all_notes(tmp_path) == ["a", "b"]
+    is_remembered = run_prepare(tmp_path, "a.csv", content)["error"] is None
+    assert is_remembered == (option == "--trailing-separators")
 
 
 @pytest.mark.parametrize(
@@ -364,14 +373,3 @@ def test_title_without_a_note_is_no_row(tmp_path, title):
 def test_row_without_identifiers_above_the_header_is_refused(tmp_path, content):
     assert "--header-line" in (run_prepare(tmp_path, "a.csv", content)["error"] or "")
     assert run_prepare(tmp_path, "a.csv", content, "--header-line=2")["added_count"] == 1
-
-
-@pytest.mark.parametrize("note_id", [False, [], [None]])
-def test_null_marker_is_a_missing_note_identifier(tmp_path, note_id):
-    content = json.dumps({"mrn": 1, "note_id": note_id, "text": "a"}).encode()
-    assert run_prepare(tmp_path, "a.jsonl", content)["added_count"] == 1
-
-
-def test_row_may_lack_the_trailing_separator_of_the_header(tmp_path):
-    content = b"mrn|text|author|\n1|a|x|\n2|b|y"
-    assert run_prepare(tmp_path, "a.psv", content)["added_count"] == 2

@@ -1,4 +1,4 @@
-"""An earlier entry of a FHIR history undoes no later one."""
+"""Only versions order the entries of a FHIR history, and never their position or their page."""
 
 import pytest
 
@@ -21,14 +21,6 @@ def build_history(*resources, **fields):
     return wrap_entries(*({"resource": item} for item in resources), type="history", **fields)
 
 
-def prepare_with_answer(tmp_path, source, answer):
-    """Assert that the import of `source` asks for `--moved-notes`, and only once."""
-    options = ["--patient-system=own", *NO_HELD_OUT]
-    assert "--moved-notes" in (run_unanswered(tmp_path, source, None, *options)["error"] or "")
-    for answers in ([f"--moved-notes={answer}"], []):
-        assert run_unanswered(tmp_path, source, None, *options, *answers)["error"] is None
-
-
 def build_patient(day, **fields):
     meta = {"lastUpdated": f"2026-01-0{day}"} if day else {}
     return {"resourceType": "Patient", "id": "1", "meta": meta, **fields}
@@ -38,7 +30,6 @@ def build_patient(day, **fields):
     ("pages", "unit_count"),
     [
         ([[build_patient(3), build_patient(2, **LINK)]], 2),
-        ([[build_patient(None), build_patient(None, **LINK)]], 2),
         ([[build_patient(2, **LINK)], [build_patient(3)]], 2),
         ([[build_patient(3, **LINK)], [build_patient(2)]], 1),
     ],
@@ -62,24 +53,28 @@ def test_undated_deletion_on_a_further_page_asks(tmp_path, fields, answer, expec
     assert read_all_notes(tmp_path) == expected_notes
 
 
-def test_undated_deletion_in_a_later_history_asks_nothing(tmp_path):
-    first = build_history(build_version("b", 3), timestamp="2026-01-04")
-    second = wrap_entries(DELETION, type="history", timestamp="2026-01-05")
-    assert prepare_resources(tmp_path, first, second)["retracted_count"] == 1
+def build_counted_entry(version_id):
+    meta = {"lastUpdated": "2026-01-01", "versionId": version_id}
+    return {"resource": build_version("b", 1, meta=meta)}
 
 
 @pytest.mark.parametrize(
     ("status", "expected_notes"), [("entered-in-error", ["a"]), ("current", ["b"])]
 )
-def test_outdated_successor_replaces_no_later_version(tmp_path, status, expected_notes):
+def test_version_after_its_replacement_asks(tmp_path, status, expected_notes):
     history = build_history(
         build_version("a", 3),
         build_version("b", 3, id="2", status=status, **REPLACEMENT),
         build_version("b", 2, id="2", **REPLACEMENT),
     )
-    for resource in (history, history, build_version("a", 4)):
-        assert prepare_resources(tmp_path, resource)["error"] is None
+    option = f"--deleted-notes={'erase' if status == 'current' else 'keep'}"
+    for resource, is_new in ((history, True), (history, False)):
+        error = prepare_resources(tmp_path, resource)["error"]
+        assert "--deleted-notes" in error if is_new else error is None
+        assert prepare_resources(tmp_path, resource, options=[option])["error"] is None
         assert read_all_notes(tmp_path) == expected_notes
+    prepare_resources(tmp_path, build_version("a", 4))
+    assert read_all_notes(tmp_path) == expected_notes
 
 
 @pytest.mark.parametrize("order", [(0, 1, 2), (2, 1, 0), (1, 2, 0)])
@@ -91,9 +86,12 @@ def test_replacement_of_a_url_holds_across_linked_patients(tmp_path, order, opti
     }
     successor = build_version("b", 2, id="2", relatesTo=[relation], **OTHER_SUBJECT)
     resources = [build_patient(2, **LINK), successor, build_version("a", 1)]
-    for _ in range(2):
+    assert "--server-alias" in prepare_resources(tmp_path, *resources)["error"]
+    for aliases in (["--server-alias=a.example"], []):
         report = prepare_resources(
-            tmp_path, *(resources[index] for index in order), options=[*options, *NO_HELD_OUT]
+            tmp_path,
+            *(resources[index] for index in order),
+            options=[*options, *aliases, *NO_HELD_OUT],
         )
         assert (report["error"], read_all_notes(tmp_path)) == (None, ["b"])
 
@@ -120,20 +118,20 @@ def test_timed_deletion_holds_in_either_order(tmp_path, step, entry_count, expec
         assert read_all_notes(tmp_path) == expected_notes
 
 
-@pytest.mark.parametrize(
-    ("time", "expected_notes"), [("09:00:00", []), ("09:00:00.200", ["a"]), ("08:59:59", ["a"])]
-)
-def test_deletion_in_whole_seconds_covers_its_second(tmp_path, time, expected_notes):
+@pytest.mark.parametrize("time", ["09:00:00", "09:00:00.200", "08:59:59"])
+def test_deletion_in_whole_seconds_covers_its_second(tmp_path, time):
     for entry in (build_timed_entry("a", "09:00:00.500"), build_timed_deletion(time)):
-        assert prepare_resources(tmp_path, wrap_entries(entry, type="history"))["error"] is None
-    assert read_all_notes(tmp_path) == expected_notes
+        error = prepare_resources(tmp_path, wrap_entries(entry, type="history"))["error"]
+    assert "--deleted-notes" in error if time == "09:00:00" else error is None
+    assert read_all_notes(tmp_path) == ["a"]
 
 
 def test_document_created_after_an_undated_deletion_in_a_history_is_stored(tmp_path):
     prepare_resources(tmp_path, build_version("a", 1))
     history = wrap_entries(DELETION, {"resource": build_version("b", 2)}, type="history")
-    for _ in range(2):
-        assert prepare_resources(tmp_path, history)["error"] is None
+    assert "--deleted-notes" in prepare_resources(tmp_path, history)["error"]
+    for options in (["--deleted-notes=erase"], []):
+        assert prepare_resources(tmp_path, history, options=options)["error"] is None
         assert read_all_notes(tmp_path) == []
     prepare_resources(tmp_path, build_version("c", 1, meta={"lastUpdated": "2100-01-01"}))
     assert read_all_notes(tmp_path) == ["c"]
@@ -148,36 +146,13 @@ def test_undated_deletion_above_another_history_asks(tmp_path, answer, expected_
     assert read_all_notes(tmp_path) == expected_notes
 
 
-def test_posted_documents_with_one_id_and_two_identifiers_ask(tmp_path):
-    def post_document(text, day, value, *options):
-        document = build_version(text, day, masterIdentifier={"value": value})
-        bundle = wrap_entries({"resource": document, "request": {"method": "POST"}})
-        return prepare_resources(tmp_path, bundle, options=options)["error"]
-
-    assert post_document("a", 1, "urn:1") is post_document("b", 2, "urn:1") is None
-    assert "--trust-note-ids" in (post_document("c", 3, "urn:2") or "")
-    assert read_all_notes(tmp_path) == ["b"]
-    assert post_document("c", 3, "urn:2", "--trust-note-ids") is None
-    assert post_document("d", 4, "urn:3") is None
-
-
-def test_document_created_again_within_a_second_survives_a_page_break(tmp_path):
-    entries = [build_timed_deletion("12:00:00"), build_timed_entry("a", "09:00:00")]
-    pages = [
-        wrap_entries(
-            build_timed_entry("b", "12:00:00.400"), type="history", link=[{"relation": "next"}]
-        ),
-        wrap_entries(*entries, type="history"),
-    ]
-    for _ in range(2):
-        assert prepare_resources(tmp_path, *pages)["error"] is None
-        assert read_all_notes(tmp_path) == ["b"]
-
-
 def test_version_below_an_undated_deletion_stays_out_of_other_exports(tmp_path):
     prepare_resources(tmp_path, build_version("a", 1))
     entries = [{"resource": build_version("b", 2)}, {"resource": build_version("a", 1)}]
-    for pages in ([wrap_entries(DELETION, *entries, type="history")], []):
+    history = wrap_entries(DELETION, *entries, type="history")
+    assert "--deleted-notes" in prepare_resources(tmp_path, history)["error"]
+    prepare_resources(tmp_path, history, options=["--deleted-notes=erase"])
+    for pages in ([history], []):
         assert prepare_resources(tmp_path, *pages, build_version("b", 2))["error"] is None
         assert read_all_notes(tmp_path) == []
 
@@ -226,10 +201,11 @@ def test_posted_id_in_a_history_is_no_placeholder(tmp_path):
     assert read_all_notes(tmp_path) == ["b"]
 
 
-@pytest.mark.xfail(strict=True, reason="an old export of the deleted version is the same")
 def test_document_created_again_within_the_second_of_a_deleting_bundle(tmp_path):
     prepare_resources(tmp_path, wrap_entries(DELETION, timestamp="2026-01-01T12:00:00Z"))
-    report = prepare_resources(tmp_path, build_timed_entry("b", "12:00:00.400")["resource"])
+    document = build_timed_entry("b", "12:00:00.400")["resource"]
+    assert "--deleted-notes" in prepare_resources(tmp_path, document)["error"]
+    report = prepare_resources(tmp_path, document, options=["--deleted-notes=keep"])
     assert (report["error"], read_all_notes(tmp_path)) == (None, ["b"])
 
 
@@ -259,22 +235,19 @@ def test_documents_take_the_latest_patient_of_all_histories(tmp_path, step):
         patient = build_patient(day, identifier=[{"system": "own", "value": f"{day}00"}])
         history = build_history(build_version(text, day, id=text), patient)
         (tmp_path / f"{index}.json").write_bytes(encode_json_lines([history]))
-    prepare_with_answer(tmp_path, ".", "same-patient")
+    assert run_unanswered(tmp_path, ".", None, "--patient-system=own")["error"] is None
     assert run_remove(tmp_path, "--patient=200")["removed_count"] == 2
 
 
-def test_second_undated_deletion_above_another_history_asks(tmp_path):
+def test_repeated_undated_deletion_keeps_a_later_document(tmp_path):
     deletion = wrap_entries(DELETION, type="history")
     recreation = build_history(build_version("b", 1, meta={"lastUpdated": "2100-01-01"}))
     for resource in (build_version("a", 1), deletion, recreation):
         assert prepare_resources(tmp_path, resource)["error"] is None
-    assert "--deleted-notes" in (prepare_resources(tmp_path, deletion, recreation)["error"] or "")
+    assert prepare_resources(tmp_path, deletion, recreation)["error"] is None
     assert read_all_notes(tmp_path) == ["b"]
-    report = prepare_resources(tmp_path, deletion, recreation, options=["--deleted-notes=erase"])
-    assert (report["error"], read_all_notes(tmp_path)) == (None, [])
 
 
-@pytest.mark.xfail(strict=True, reason="the pages may as well delete the document a second time")
 @pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["b"]), ("erase", [])])
 def test_undated_deletion_above_another_history_asks_once(tmp_path, answer, expected_notes):
     prepare_resources(tmp_path, build_version("a", 1))
@@ -303,39 +276,56 @@ def prepare_first_version(tmp_path):
     assert prepare_pages(tmp_path, [build_unversioned_entry("first")]) is None
 
 
-@pytest.mark.parametrize("options", [[], ["--skip-bad-rows"]])
+@pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["b"]), ("erase", [])])
+@pytest.mark.parametrize(("step", "is_paged"), [(1, False), (-1, False), (1, True), (-1, True)])
 @pytest.mark.parametrize(
     "entries",
     [
+        [build_timed_entry("b", "09:00:00"), DELETION],
         [build_timed_entry("a", "09:00:00"), build_timed_entry("b", "10:00:00"), DELETION],
-        [DELETION, build_timed_entry("a", "09:00:00"), build_timed_entry("b", "10:00:00")],
-        [build_unversioned_entry("a", "09:00:00"), build_timed_deletion("10:00:00")],
-        [build_timed_deletion("09:00:00"), build_unversioned_entry("a", "10:00:00")],
+        [build_timed_entry("a", "09:00:00"), DELETION, build_timed_entry("b", "10:00:00")],
+        [build_timed_entry("b", "12:00:00.400"), build_timed_deletion("12:00:00")],
+        [build_timed_entry("b", "12:00:00"), build_timed_deletion("12:00:00")],
+        [build_unversioned_entry("b", "09:00:00.500"), build_timed_deletion("09:00:00")],
+        [build_unversioned_entry("b"), build_unversioned_entry("c", status="entered-in-error")],
+        [build_counted_entry("1"), DELETION],
+        [build_counted_entry("4"), DELETION | {"response": {"etag": 'W/"5"'}}],
     ],
 )
-def test_ascending_history_with_an_unordered_deletion_is_refused(tmp_path, entries, options):
+def test_deletion_that_no_version_orders_asks_once(
+    tmp_path, entries, step, is_paged, answer, expected_notes
+):
+    pages = [[entry] for entry in entries[::step]] if is_paged else [entries[::step]]
+    assert "--deleted-notes" in prepare_pages(tmp_path, *pages, options=["--skip-bad-rows"])
+    assert read_all_notes(tmp_path) == []
+    for options in ([f"--deleted-notes={answer}"], []):
+        assert prepare_pages(tmp_path, *pages, options=options) is None
+        assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(("time", "expected_notes"), [("09:00:00", []), ("11:00:00", ["a"])])
+def test_entry_time_orders_a_document_and_its_deletion(tmp_path, time, expected_notes, step):
     prepare_first_version(tmp_path)
-    assert "oldest entry first" in (prepare_pages(tmp_path, entries, options=options) or "")
-    assert read_all_notes(tmp_path) == ["first"]
+    entries = [build_unversioned_entry("a", time), build_timed_deletion("10:00:00")]
+    assert prepare_pages(tmp_path, entries[::step]) is None
+    assert read_all_notes(tmp_path) == expected_notes
 
 
-@pytest.mark.parametrize(
-    ("entries", "expected_notes"),
-    [
-        ([DELETION, build_timed_entry("b", "10:00:00"), build_timed_entry("a", "09:00:00")], []),
-        ([build_timed_entry("a", "09:00:00"), DELETION, build_timed_entry("b", "10:00:00")], ["b"]),
-        ([build_timed_deletion("09:00:00"), build_unversioned_entry("a", "09:00:00.500")], []),
-    ],
-)
-def test_history_with_a_certain_last_change_is_imported(tmp_path, entries, expected_notes):
-    assert (prepare_pages(tmp_path, entries), read_all_notes(tmp_path)) == (None, expected_notes)
+@pytest.mark.parametrize("is_one_run", [False, True])
+def test_undated_deletion_follows_only_a_stored_version(tmp_path, is_one_run):
+    first = build_history(build_version("b", 3), timestamp="2026-01-04")
+    second = wrap_entries(DELETION, type="history", timestamp="2026-01-05")
+    for pages in [[first, second]] if is_one_run else [[first], [second]]:
+        report = prepare_resources(tmp_path, *pages)
+    assert "--deleted-notes" in report["error"] if is_one_run else report["retracted_count"] == 1
 
 
 @pytest.mark.parametrize("options", [[], ["--skip-bad-rows"]])
 def test_undated_texts_on_two_pages_are_refused(tmp_path, options):
     prepare_first_version(tmp_path)
     pages = [[build_unversioned_entry(text)] for text in "ba"]
-    assert "another text" in (prepare_pages(tmp_path, *pages, options=options) or "")
+    assert "no version orders" in (prepare_pages(tmp_path, *pages, options=options) or "")
     assert read_all_notes(tmp_path) == ["first"]
 
 
@@ -343,7 +333,6 @@ def test_undated_texts_on_two_pages_are_refused(tmp_path, options):
     ("latest_entry", "texts", "expected_notes"),
     [
         (build_unversioned_entry("a"), "a", ["a"]),
-        (build_unversioned_entry("c", status="entered-in-error"), "ba", []),
         (build_timed_deletion("09:00:00"), "ba", []),
     ],
 )
@@ -352,86 +341,6 @@ def test_undated_pages_with_one_outcome_are_imported(tmp_path, latest_entry, tex
     assert (prepare_pages(tmp_path, *pages), read_all_notes(tmp_path)) == (None, expected_notes)
 
 
-@pytest.mark.parametrize(
-    ("version_ids", "expected_notes"),
-    [(["1", None], []), (["2", "3", None], []), ([None, "3", "4"], ["a"])],
-)
-def test_version_ids_reveal_an_ascending_page(tmp_path, version_ids, expected_notes):
-    entries = [
-        {"resource": build_version("a", 1, meta={"lastUpdated": "2026-01-01", "versionId": value})}
-        if value
-        else DELETION
-        for value in version_ids
-    ]
-    assert "oldest entry first" in (prepare_pages(tmp_path, entries) or "")
-    assert prepare_pages(tmp_path, entries[::-1]) is None
-    assert read_all_notes(tmp_path) == expected_notes
-
-
-@pytest.mark.parametrize(
-    "deletion",
-    [
-        DELETION | {"response": {"etag": 'W/"5"'}},
-        {"request": {"method": "DELETE", "url": "DocumentReference/1/_history/5"}},
-    ],
-)
-@pytest.mark.parametrize(("version_id", "expected_notes"), [("4", []), ("6", ["a"])])
-def test_version_id_of_a_deletion_reveals_an_ascending_page(
-    tmp_path, deletion, version_id, expected_notes
-):
-    meta = {"lastUpdated": "2026-01-01", "versionId": version_id}
-    entry = {"resource": build_version("a", 1, meta=meta)}
-    entries = [deletion, entry] if expected_notes else [entry, deletion]
-    assert "oldest entry first" in (prepare_pages(tmp_path, entries) or "")
-    assert prepare_pages(tmp_path, entries[::-1]) is None
-    assert read_all_notes(tmp_path) == expected_notes
-
-
-def prepare_sorted_pages(tmp_path, sort_key, *pages):
-    link = [{"relation": "self", "url": f"https://a.test/_history?_sort={sort_key}&_count=2"}]
-    bundles = [
-        wrap_entries(*page, type="history", link=link, timestamp="2026-01-05") for page in pages
-    ]
-    return prepare_resources(tmp_path, *bundles)["error"] or ""
-
-
-@pytest.mark.parametrize(
-    "pages",
-    [
-        [[build_timed_entry("a", "09:00:00"), DELETION]],
-        [[DELETION], [build_timed_entry("a", "09:00:00")]],
-    ],
-)
-def test_sort_parameter_reveals_an_ascending_history(tmp_path, pages):
-    assert "oldest entry first" in prepare_sorted_pages(tmp_path, "_lastUpdated", *pages)
-    assert not prepare_sorted_pages(tmp_path, "-_lastUpdated", *pages)
-
-
-@pytest.mark.parametrize(
-    "entries",
-    [
-        [DELETION, build_timed_entry("b", "10:00:00"), build_timed_entry("a", "09:00:00")],
-        [build_timed_entry("a", "09:00:00"), build_timed_deletion("10:00:00")],
-    ],
-)
-def test_times_prevail_over_the_sort_parameter(tmp_path, entries):
-    assert not prepare_sorted_pages(tmp_path, "_lastUpdated", entries)
-    assert read_all_notes(tmp_path) == []
-
-
-@pytest.mark.xfail(strict=True, reason="a newest-first history of a recreation is the same")
-def test_ascending_page_with_one_time_applies_its_last_deletion(tmp_path):
-    error = prepare_pages(tmp_path, [build_timed_entry("a", "09:00:00"), DELETION])
-    assert error or read_all_notes(tmp_path) == []
-
-
-@pytest.mark.xfail(strict=True, reason="a newest-first history of a deletion is the same")
-def test_ascending_pages_with_one_time_store_a_recreated_document(tmp_path):
-    error = prepare_pages(tmp_path, [DELETION], [build_timed_entry("a", "09:00:00")])
-    assert error or read_all_notes(tmp_path) == ["a"]
-
-
-@pytest.mark.xfail(strict=True, reason="response.lastModified orders documents within one run only")
 @pytest.mark.parametrize(
     "retraction",
     [
@@ -443,10 +352,9 @@ def test_unversioned_document_follows_the_retraction_of_an_earlier_run(tmp_path,
     prepare_first_version(tmp_path)
     prepare_pages(tmp_path, [retraction])
     error = prepare_pages(tmp_path, [build_unversioned_entry("b", "10:00:00"), retraction])
-    assert error or read_all_notes(tmp_path) == ["b"]
+    assert error is None and read_all_notes(tmp_path) == ["b"]
 
 
-@pytest.mark.xfail(strict=True, reason="the file after a page with a next link continues it")
 def test_unpadded_page_numbers_join_no_histories(tmp_path):
     pages = {
         "night1-page9": wrap_entries(DELETION, type="history", link=[{"relation": "next"}]),
@@ -455,7 +363,8 @@ def test_unpadded_page_numbers_join_no_histories(tmp_path):
     }
     for name, page in pages.items():
         (tmp_path / f"{name}.json").write_bytes(encode_json_lines([page]))
-    assert run_unanswered(tmp_path, ".", None)["error"] or read_all_notes(tmp_path) == ["b"]
+    assert "--deleted-notes" in run_unanswered(tmp_path, ".", None)["error"]
+    assert read_all_notes(tmp_path) == []
 
 
 @pytest.mark.parametrize("has_versions", [True, False])
@@ -484,18 +393,6 @@ def build_numbered_patient(day, number):
     return build_patient(day, identifier=[{"system": "own", "value": number}] if number else [])
 
 
-@pytest.mark.parametrize("days", [(1, 2), (2, 1)])
-@pytest.mark.parametrize(("number", "expected_notes"), [("100", ["200"]), ("200", ["100"])])
-def test_documents_take_the_patient_of_their_own_history(tmp_path, days, number, expected_notes):
-    (tmp_path / "exports").mkdir()
-    for day, text in zip(days, ("100", "200"), strict=True):
-        resources = [build_version(text, 3, id=text), build_numbered_patient(day, text)]
-        write_history(tmp_path / "exports", text, *({"resource": item} for item in resources))
-    prepare_with_answer(tmp_path, "exports", "other-patient")
-    assert run_remove(tmp_path, f"--patient={number}")["error"] is None
-    assert read_all_notes(tmp_path) == expected_notes
-
-
 def test_later_history_without_a_record_number_fails_no_run(tmp_path):
     patient = build_numbered_patient(1, "100")
     write_history(tmp_path, "1", {"resource": build_version("a", 1)}, {"resource": patient})
@@ -513,38 +410,19 @@ def test_patient_of_another_server_outdates_no_link(tmp_path, is_one_server):
         for host, patient in (("a.test", build_patient(2, **LINK)), ("b.test", build_patient(3)))
     ]
     assert "--server-alias" in (prepare_resources(tmp_path, *histories)["error"] or "")
-    options = ["--server-alias=a.test=b.test"] if is_one_server else []
-    for resources in [histories] if is_one_server else [histories[:1], histories[1:]]:
-        assert prepare_resources(tmp_path, *resources, options=options)["error"] is None
+    for history, name in zip(histories, ("fhir", "fhir" if is_one_server else "b"), strict=True):
+        options = ["--server-alias=a.test=b.test", f"--source={name}"]
+        assert prepare_resources(tmp_path, history, options=options)["error"] is None
     assert len(list_units(tmp_path)) == (2 if is_one_server else 1)
 
 
-@pytest.mark.parametrize(
-    ("fields", "is_one_server"),
-    [
-        ({"identifier": [{"system": "own", "value": "200"}]}, False),
-        ({"identifier": [{"system": "own", "value": "100"}]}, True),
-        ({"meta": {"lastUpdated": "2026-01-03", "versionId": "1"}}, False),
-        ({"meta": {"lastUpdated": "2026-01-03", "versionId": "3"}}, True),
-    ],
-)
-def test_patient_outdates_a_link_only_if_it_may_be_a_later_version(tmp_path, fields, is_one_server):
-    documents = [build_version("a", 1), build_version("b", 1, id="2", **OTHER_SUBJECT)]
-    prepare_resources(tmp_path, *documents, options=NO_HELD_OUT)
-    merged = build_numbered_patient(2, "100") | LINK
-    merged["meta"]["versionId"] = "2"
-    histories = [build_history(merged), build_history(build_patient(3, **fields))]
-    error = prepare_resources(tmp_path, *histories)["error"]
-    assert error is None if is_one_server else "its own run" in (error or "")
-    assert len(list_units(tmp_path)) == 2
-
-
-@pytest.mark.xfail(strict=True, reason="without fullUrl, two histories of one server are the same")
 def test_patient_of_an_unnamed_server_outdates_no_link(tmp_path):
     documents = [build_version("a", 1), build_version("b", 1, id="2", **OTHER_SUBJECT)]
     prepare_resources(tmp_path, *documents, options=NO_HELD_OUT)
     histories = [build_history(build_patient(2, **LINK)), build_history(build_patient(3))]
-    assert prepare_resources(tmp_path, *histories)["error"] or len(list_units(tmp_path)) == 1
+    for history, name in zip(histories, ("fhir", "b"), strict=True):
+        assert prepare_resources(tmp_path, history, options=[f"--source={name}"])["error"] is None
+    assert len(list_units(tmp_path)) == 1
 
 
 def test_document_of_another_server_outdates_no_retraction(tmp_path):
@@ -575,16 +453,11 @@ def test_versions_with_other_full_urls_are_one_resource(tmp_path, base, is_one_p
     ]
     for name, entries in enumerate([earlier + latest] if is_one_page else [latest, earlier]):
         write_history(tmp_path, name, *entries[::-1], other)
-    assert run_unanswered(tmp_path, ".", None, *NO_HELD_OUT)["error"] is None
+    assert (
+        run_unanswered(tmp_path, ".", None, "--server-alias=a.test=b.test", *NO_HELD_OUT)["error"]
+        is None
+    )
     assert list_units(tmp_path) == [["b"], ["other"]]
-
-
-def test_history_that_is_grouped_by_document_applies_its_deletion(tmp_path):
-    other = build_unversioned_entry("other", "09:00:00", id="2")
-    assert prepare_pages(tmp_path, [other, DELETION, build_timed_entry("a", "10:00:00")]) is None
-    assert read_all_notes(tmp_path) == ["other"]
-    error = prepare_pages(tmp_path, [other, build_timed_entry("a", "10:00:00"), DELETION])
-    assert "oldest entry first" in (error or "")
 
 
 @pytest.mark.parametrize("is_paged", [False, True])
@@ -632,13 +505,15 @@ def test_history_with_an_entry_without_a_text_can_be_repeated(tmp_path, status):
         build_unversioned_entry("other", "08:00:00", id="2"),
     ]
     for page in (entries, entries if status == "current" else entries[2:]):
-        assert (prepare_pages(tmp_path, page), read_all_notes(tmp_path)) == (None, ["other"])
+        error = prepare_pages(tmp_path, page)
+        assert "no usable text" in error if status == "current" else error is None
+        assert read_all_notes(tmp_path) == ([] if error else ["other"])
 
 
 @pytest.mark.parametrize("build_entry", [build_timed_entry, build_unversioned_entry])
 def test_latest_texts_with_one_time_and_no_version_id_are_refused(tmp_path, build_entry):
     pages = [[build_entry(text, "09:00:00")] for text in "ba"]
-    assert "meta.versionId" in (prepare_pages(tmp_path, *pages) or "")
+    assert "no version orders" in (prepare_pages(tmp_path, *pages) or "")
     assert prepare_pages(tmp_path, [build_entry("c", "10:00:00")], *pages) is None
     assert read_all_notes(tmp_path) == ["c"]
 
@@ -649,16 +524,8 @@ def build_patient_pages(*patients):
 
 
 @pytest.mark.parametrize("day", [None, 2])
-@pytest.mark.parametrize(("answer", "unit_count"), [("same-patient", 1), ("other-patient", 2)])
-def test_link_that_an_unordered_patient_above_it_lacks_asks(tmp_path, day, answer, unit_count):
+@pytest.mark.parametrize("step", [1, -1])
+def test_link_that_an_unordered_version_lacks_is_refused(tmp_path, day, step):
     pages = build_patient_pages(build_patient(day), build_patient(day, **LINK))
-    assert "--moved-notes" in (prepare_pages(tmp_path, *pages) or "")
-    for options in ([f"--moved-notes={answer}", *NO_HELD_OUT], []):
-        assert prepare_pages(tmp_path, *pages, options=options) is None
-        assert len(list_units(tmp_path)) == unit_count
-
-
-def test_link_of_the_first_listed_patient_asks_nothing(tmp_path):
-    pages = build_patient_pages(build_patient(None, **LINK), build_patient(None))
-    assert prepare_pages(tmp_path, *pages, options=NO_HELD_OUT) is None
-    assert list_units(tmp_path) == [["a", "b"]]
+    assert "meta.lastUpdated" in prepare_pages(tmp_path, *pages[::step])
+    assert read_all_notes(tmp_path) == []

@@ -9,6 +9,7 @@ from tests.notes.note_files import (
     encode_json_lines,
     list_units,
     read_all_notes,
+    run_data_command,
     run_remove,
     run_unanswered,
 )
@@ -74,12 +75,12 @@ def store_note(tmp_path, text, number):
 
 
 @pytest.mark.parametrize("layout", ["page", "pages", "histories"])
-def test_old_number_of_an_earlier_version_merges(tmp_path, layout):
+def test_old_number_of_an_earlier_version_asks(tmp_path, layout):
     store_note(tmp_path, "a", "100")
     resources = [build_note("b"), build_patient("p", 3, "200"), build_patient("p", 2, "200", "100")]
     pages = build_pages(layout == "pages", *resources)
-    assert not prepare_files(
-        tmp_path, *(map(build_page, resources) if layout == "histories" else pages)
+    answer_once(
+        tmp_path, "same-patient", *(map(build_page, resources) if layout == "histories" else pages)
     )
     assert run_remove(tmp_path, "--patient=200")["removed_count"] == 2
 
@@ -93,7 +94,8 @@ def test_old_number_of_an_undone_merge_merges_nothing(tmp_path):
         build_patient("p", 2, replaced_by="q"),
         build_patient("q", 2, "200", "100", replaces="p"),
     )
-    assert (prepare_files(tmp_path, page), list_units(tmp_path)) == ("", [["a"], ["b"]])
+    answer_once(tmp_path, "other-patient", page)
+    assert list_units(tmp_path) == [["a"], ["b"]]
 
 
 @ANSWERS
@@ -155,7 +157,7 @@ def test_merged_patient_whose_lost_number_is_removed_asks(tmp_path, step):
     store_note(tmp_path, "a", "100")
     run_remove(tmp_path, "--patient=100")
     versions = [build_patient("p", 1, "100"), build_patient("p", 2, replaced_by="q")][::step]
-    answer_once(tmp_path, "same-patient", build_note("b"), *versions, build_patient("q", 2, "200"))
+    assert not prepare_files(tmp_path, build_note("b"), *versions, build_patient("q", 2, "200"))
     assert read_all_notes(tmp_path) == []
 
 
@@ -163,7 +165,6 @@ def test_merged_patient_whose_lost_number_is_removed_asks(tmp_path, step):
 def test_version_without_a_number_keeps_the_last_one(tmp_path, is_paged):
     versions = [build_patient("p", 3), build_patient("p", 2, "200"), build_patient("p", 1, "100")]
     pages = build_pages(is_paged, build_note("a"), *versions)
-    assert "one patient" in prepare_files(tmp_path, *pages, build_patient("q", 3, "200"))
     assert not prepare_files(tmp_path, *pages)
     assert run_remove(tmp_path, "--patient=200")["removed_count"] == 1
 
@@ -182,24 +183,16 @@ def build_server_pages(hosts, bundle_type="history"):
     ]
 
 
+@pytest.mark.parametrize("hosts", [("a.test", "b.test"), (None, None)])
 @pytest.mark.parametrize("bundle_type", ["history", "searchset"])
-def test_document_takes_the_patient_of_its_own_server(tmp_path, bundle_type):
-    assert not prepare_files(tmp_path, *build_server_pages(("a.test", "b.test"), bundle_type))
-    run_remove(tmp_path, "--patient=100")
+def test_document_takes_the_patient_of_its_own_server(tmp_path, bundle_type, hosts):
+    pages = build_server_pages(hosts, bundle_type)
+    if any(hosts):
+        assert "its own --source" in prepare_files(tmp_path, *pages, options=["--skip-bad-rows"])
+    for name, export in (("a", pages[:2]), ("b", pages[2:])):
+        assert not prepare_files(tmp_path, *export, options=[f"--source={name}"])
+    assert run_remove(tmp_path, "--patient=100")["error"] is None
     assert read_all_notes(tmp_path) == ["200"]
-
-
-@pytest.mark.parametrize(
-    ("hosts", "indices", "remedy"),
-    [
-        ((None, None), (0, 1, 2, 3), "its own directory"),
-        (("a.test", "b.test"), (0, 2, 3), "--server-alias"),
-    ],
-)
-def test_patient_that_may_be_another_servers_is_refused(tmp_path, hosts, indices, remedy):
-    pages = build_server_pages(hosts)
-    pages[0]["link"] = []
-    assert remedy in prepare_files(tmp_path, *(pages[index] for index in indices))
 
 
 def test_subject_may_be_the_urn_of_an_earlier_version(tmp_path):
@@ -211,11 +204,6 @@ def test_subject_may_be_the_urn_of_an_earlier_version(tmp_path):
         tmp_path, wrap_entries(*entries, {"resource": document}, type="history")
     )
     assert run_remove(tmp_path, "--patient=100")["removed_count"] == 1
-
-
-def test_patient_with_another_number_on_an_unnamed_server_outdates_no_link(tmp_path):
-    first = build_page(build_patient("p", 1, "100", replaced_by="q"), build_patient("q", 1, "200"))
-    assert "its own run" in prepare_files(tmp_path, first, build_page(build_patient("p", 2, "300")))
 
 
 def test_pages_of_two_hosts_with_two_numbers_are_refused(tmp_path):
@@ -232,25 +220,11 @@ def build_bulk_exports():
     return [page["entry"][0]["resource"] for page in build_server_pages((None, None))]
 
 
-@pytest.mark.parametrize("options", [[], ["--moved-notes=other-patient"], ["--skip-bad-rows"]])
-def test_bulk_exports_of_two_servers_in_one_directory_mix_no_patients(tmp_path, options):
-    resources = build_bulk_exports()
-    for export in (resources[:2], resources[2:]):
-        assert "its own directory" in prepare_files(tmp_path, *resources, options=options)
-        assert not prepare_files(tmp_path, *export, options=["--moved-notes=other-patient"])
-    assert prepare_files(tmp_path, *resources, options=["--moved-notes=same-patient"])
-    assert list_units(tmp_path) == [["100"], ["200"]]
-
-
-def test_bulk_exports_of_one_server_in_one_directory_ask_once(tmp_path):
-    answer_once(tmp_path, "same-patient", *build_bulk_exports())
-    assert run_remove(tmp_path, "--patient=100")["removed_count"] == 2
+def test_removal_by_the_former_number_of_a_bulk_export_asks(tmp_path):
+    assert not prepare_files(tmp_path, *build_bulk_exports())
+    assert "--moved-notes" in run_remove(tmp_path, "--patient=100")["error"]
+    assert run_remove(tmp_path, "--patient=100", "--moved-notes=same-patient")["removed_count"] == 2
     assert (prepare_files(tmp_path, *build_bulk_exports()), read_all_notes(tmp_path)) == ("", [])
-
-
-def test_link_to_an_id_of_two_bulk_exports_is_refused(tmp_path):
-    patients = [build_patient("q", 1, "300", replaced_by="p"), *build_bulk_exports()[1::2]]
-    assert "its own directory" in prepare_files(tmp_path, *patients)
 
 
 def test_number_that_was_removed_before_its_first_export_asks_when_it_changes(tmp_path):
@@ -271,7 +245,9 @@ def build_numbered_export(day, host, bundle_type="searchset"):
 @pytest.mark.parametrize("first_host", [None, "a.test"])
 @pytest.mark.parametrize("second_host", [None, "a.test"])
 def test_changed_number_asks_once(tmp_path, answer, bundle_type, first_host, second_host):
-    assert not prepare_files(tmp_path, build_numbered_export(1, first_host))
+    assert not prepare_files(
+        tmp_path, build_numbered_export(1, first_host), options=["--server-alias=a.test"]
+    )
     answer_once(tmp_path, answer, build_numbered_export(2, second_host, bundle_type))
     assert len(list_units(tmp_path)) == (1 if answer == "same-patient" else 2)
 
@@ -298,12 +274,12 @@ def test_document_takes_the_latest_number_of_its_server_without_a_merge(tmp_path
         assert run_remove(tmp_path, f"--patient={number}")["removed_count"] == removed_count
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 stored no record number for a Patient id")
-def test_number_that_changes_in_the_first_export_after_the_upgrade_asks(tmp_path):
+def test_full_export_after_the_upgrade_reveals_a_changed_number(tmp_path):
     prepare_files(tmp_path, build_numbered_export(1, "a.test"))
     with contextlib.closing(sqlite3.connect(tmp_path / "out/notes.sqlite")) as database, database:
-        database.execute("DELETE FROM identifier_systems")
-    assert prepare_files(tmp_path, build_numbered_export(2, "a.test"))
+        database.execute("DELETE FROM links")
+    assert not prepare_files(tmp_path, build_numbered_export(2, "a.test"), build_note("100"))
+    assert list_units(tmp_path) == [["100", "200"]]
 
 
 def build_renumbered_history(*numbers, host=None):
@@ -311,30 +287,13 @@ def build_renumbered_history(*numbers, host=None):
     return build_page(build_note("b", id="b"), *reversed(versions), host=host)
 
 
-def confirm_one_move(tmp_path, *resources):
-    assert "applies to 1 move" in prepare_files(tmp_path, *resources)
-    assert not prepare_files(tmp_path, *resources, options=["--moved-notes=same-patient"])
-
-
-@pytest.mark.parametrize("is_one_run", [False, True])
-def test_answer_about_a_removed_number_keeps_another_servers_patient(tmp_path, is_one_run):
-    pages = [
-        build_numbered_export(1, "a.test", "history"),
-        build_renumbered_history("200", "300", host="b.test"),
-    ]
-    assert not prepare_files(tmp_path, pages[0])
-    run_remove(tmp_path, "--patient=200")
-    confirm_one_move(tmp_path, *(pages if is_one_run else pages[1:]))
-    assert read_all_notes(tmp_path) == ["100"]
-    answer_once(tmp_path, "other-patient", *pages)
-    assert read_all_notes(tmp_path) == ["100"]
-
-
 def test_answer_about_a_removed_number_keeps_the_holder_of_a_mistyped_one(tmp_path):
     store_note(tmp_path, "a", "100")
     run_remove(tmp_path, "--patient=200")
-    history = build_renumbered_history("100", "200", "300")
-    confirm_one_move(tmp_path, history, build_patient("q", 1, "100"))
+    resources = [build_renumbered_history("100", "200", "300"), build_patient("q", 1, "100")]
+    assert "data link" in prepare_files(tmp_path, *resources)
+    run_data_command("link", tmp_path / "out", 200, 300)
+    answer_once(tmp_path, "other-patient", *resources)
     assert read_all_notes(tmp_path) == ["a"]
 
 
@@ -343,8 +302,7 @@ def prepare_competing_numbers(tmp_path):
     assert not prepare_files(tmp_path, build_numbered_export(1, None, "history"))
     store_note(tmp_path, "a", "200")
     history = build_renumbered_history("200", "300")
-    for options in ([], ["--moved-notes=same-patient"], ["--moved-notes=other-patient"]):
-        assert "cannot decide both" in prepare_files(tmp_path, history, options=options)
+    assert "in 2 case(s)" in prepare_files(tmp_path, history)
     return history
 
 
@@ -355,10 +313,10 @@ def test_changed_number_can_be_confirmed_beside_an_unnamed_server(tmp_path):
 
 
 @ANSWERS
-def test_earlier_version_alone_decides_one_of_two_former_numbers(tmp_path, answer):
+def test_link_decides_one_of_two_former_numbers(tmp_path, answer):
     history = prepare_competing_numbers(tmp_path)
-    answer_once(tmp_path, answer, build_patient("p", 1, "200"))
-    answer_once(tmp_path, "same-patient", history)
+    run_data_command("link", tmp_path / "out", 200, 300)
+    answer_once(tmp_path, answer, history)
     expected_units = [["100", "a", "b"]] if answer == "same-patient" else [["100"], ["a", "b"]]
     assert list_units(tmp_path) == expected_units
 
@@ -369,7 +327,6 @@ def test_one_answer_decides_all_former_numbers_of_one_history(tmp_path):
     assert list_units(tmp_path) == [["100", "a", "b"]]
 
 
-@pytest.mark.xfail(strict=True, reason="a former number without notes is not stored")
 def test_removal_of_a_former_number_without_notes_finds_the_patient(tmp_path):
     assert not prepare_files(tmp_path, build_renumbered_history("100", "200"))
     run_remove(tmp_path, "--patient=100", "--moved-notes=same-patient")
@@ -381,22 +338,11 @@ def build_merged_export():
     return [build_note("a", "q"), *patients]
 
 
-@pytest.mark.parametrize("day", [1, 3])
-def test_merged_patient_without_a_number_takes_none_of_another_server(tmp_path, day):
-    second = [build_note("b"), build_patient("p", day, "200")]
-    assert "its own directory" in prepare_files(tmp_path, *build_merged_export(), *second)
-
-
-@ANSWERS
-def test_link_that_may_mean_a_merged_patient_without_a_number_asks(tmp_path, answer):
+def test_link_of_the_survivor_holds_for_the_latest_number_of_the_other_patient(tmp_path):
     store_note(tmp_path, "b", "200")
-    answer_once(tmp_path, answer, *build_merged_export(), build_patient("p", 3, "200"))
-    assert len(list_units(tmp_path)) == (1 if answer == "same-patient" else 2)
-
-
-def test_patient_with_one_number_before_and_after_a_merge_names_its_documents(tmp_path):
-    versions = [build_patient("p", day, "200") for day in (1, 3)]
-    answer_once(tmp_path, "other-patient", *build_merged_export(), build_note("b"), *versions)
+    assert not prepare_files(tmp_path, *build_merged_export(), build_patient("p", 3, "200"))
+    assert list_units(tmp_path) == [["a", "b"]]
+    assert not prepare_files(tmp_path, build_patient("q", 3, "100"))
     assert list_units(tmp_path) == [["a"], ["b"]]
 
 
@@ -410,7 +356,10 @@ def build_undated_bundles(bundle_type):
 
 
 def test_undated_collections_may_reuse_a_url(tmp_path):
-    assert not any(prepare_files(tmp_path, item) for item in build_undated_bundles("collection"))
+    assert not any(
+        prepare_files(tmp_path, item, options=["--moved-notes=refile"])
+        for item in build_undated_bundles("collection")
+    )
     assert list_units(tmp_path) == [["100"], ["200"]]
 
 
@@ -423,18 +372,23 @@ def test_changed_number_of_an_undated_patient_with_a_url_asks_once(tmp_path, ans
     assert len(list_units(tmp_path)) == (1 if answer == "same-patient" else 2)
 
 
-def prepare_undated_exports(tmp_path):
+def prepare_undated_exports(tmp_path, *options):
     return [
-        prepare_files(tmp_path, build_note(number), build_patient("p", 1, number) | {"meta": {}})
+        prepare_files(
+            tmp_path,
+            build_note(number),
+            build_patient("p", 1, number) | {"meta": {}},
+            options=options,
+        )
         for number in ("100", "200")
     ]
 
 
 def test_undated_exports_may_reuse_an_id(tmp_path):
-    assert not any(prepare_undated_exports(tmp_path))
+    assert not any(prepare_undated_exports(tmp_path, "--moved-notes=refile"))
     assert list_units(tmp_path) == [["100"], ["200"]]
 
 
-@pytest.mark.xfail(strict=True, reason="exports that number their resources anew are the same")
 def test_changed_number_of_an_undated_patient_splits_no_patient(tmp_path):
-    assert any(prepare_undated_exports(tmp_path)) or len(list_units(tmp_path)) == 1
+    assert "--moved-notes" in prepare_undated_exports(tmp_path)[1]
+    assert list_units(tmp_path) == [["100"]]

@@ -10,13 +10,14 @@ from tests.notes.note_files import (
     run_remove,
     run_unanswered,
 )
-from tests.notes.test_fhir_histories import prepare_hosted_document, prepare_with_answer
+from tests.notes.test_fhir_histories import prepare_hosted_document
 from tests.notes.test_nightly_exports import prepare_resources
 from tests.notes.test_retractions import DELETION, wrap_entries
 from tests.notes.test_uncertain_identity import NO_HELD_OUT
 
 
 def build_note(text, patient_id="p", **fields):
+    fields.setdefault("id", text)
     return build_document(text, subject={"reference": f"Patient/{patient_id}"}, **fields)
 
 
@@ -26,31 +27,24 @@ def build_linked_patient(value, system="other"):
     return {"resourceType": "Patient", "id": "5", "identifier": identifiers, "link": [link]}
 
 
-@pytest.mark.parametrize(("answer", "unit_count"), [("other-patient", 2), ("same-patient", 1)])
-def test_linked_identifier_that_equals_an_id_is_asked_about_once(tmp_path, answer, unit_count):
-    resources = [build_linked_patient("123"), build_note("a", 5), build_note("b", 123)]
-    assert "--moved-notes" in (prepare_resources(tmp_path, *resources)["error"] or "")
-    for options in ([f"--moved-notes={answer}", *NO_HELD_OUT], []):
-        assert prepare_resources(tmp_path, *resources, options=options)["error"] is None
-        assert len(list_units(tmp_path)) == unit_count
+@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize("options", [[], ["--moved-notes=same-patient"]])
+def test_link_to_an_identifier_of_another_system_is_refused(tmp_path, options, is_removed):
+    prepare_resources(tmp_path, build_note("a", 5))
+    if is_removed:
+        run_remove(tmp_path, "--patient=5")
+    resources = [build_linked_patient("123"), build_note("b", 123)]
+    assert "--patient-system" in prepare_resources(tmp_path, *resources, options=options)["error"]
+    assert read_all_notes(tmp_path) == ([] if is_removed else ["a"])
 
 
-@pytest.mark.parametrize(
-    ("system", "options", "unit_count"),
-    [
-        ("other", ["--moved-notes=other-patient"], 2),
-        ("other", ["--moved-notes=same-patient"], 1),
-        ("own", [], 1),
-    ],
-)
-def test_linked_identifier_names_a_later_id_only_in_the_system_of_ids(
-    tmp_path, system, options, unit_count
-):
-    resources = [build_linked_patient("123", system), build_note("a", 5)]
-    for run_options in ([*options, *NO_HELD_OUT], []):
-        assert prepare_resources(tmp_path, *resources, options=run_options)["error"] is None
-    assert prepare_resources(tmp_path, build_note("b", 123), options=NO_HELD_OUT)["error"] is None
-    assert len(list_units(tmp_path)) == unit_count
+def test_linked_identifier_names_a_later_id_in_the_system_of_ids(tmp_path):
+    for resources in (
+        [build_linked_patient("123", "own"), build_note("a", 5)],
+        [build_note("b", 123)],
+    ):
+        assert prepare_resources(tmp_path, *resources, options=NO_HELD_OUT)["error"] is None
+    assert list_units(tmp_path) == [["a", "b"]]
 
 
 def write_export(tmp_path, prefix, number, documents, **fields):
@@ -62,19 +56,16 @@ def write_export(tmp_path, prefix, number, documents, **fields):
         path.write_bytes(encode_json_lines(resources))
 
 
-@pytest.mark.parametrize(("separator", "is_dated"), [("/", False), ("-", True), ("-", False)])
-def test_documents_take_the_record_number_of_their_own_export(tmp_path, separator, is_dated):
-    documents = [build_note(text, id=text) for text in "abc"]
+@pytest.mark.parametrize("is_dated", [False, True])
+@pytest.mark.parametrize("separator", ["/", "-"])
+def test_documents_take_the_latest_record_number_of_any_directory(tmp_path, separator, is_dated):
+    documents = list(map(build_note, "abc"))
     for day, number in ((1, "100"), (2, "200")):
         meta = {"lastUpdated": f"2026-01-0{day}"} if is_dated else {}
         write_export(tmp_path, f"{day}{separator}", number, documents * (day - 1), meta=meta)
     error = run_unanswered(tmp_path, "exports", None, "--patient-system=own")["error"]
-    if separator == "-":
-        assert "its own directory" in (error or "")
-    if is_dated:
-        prepare_with_answer(tmp_path, "exports", "same-patient")
-    if separator == "/" or is_dated:
-        assert run_remove(tmp_path, "--patient=200")["removed_count"] == 3
+    assert error is None if is_dated else "meta.lastUpdated" in error
+    assert run_remove(tmp_path, "--patient=200")["removed_count"] == 3 * is_dated
 
 
 def build_successor(identifier, **fields):
@@ -86,17 +77,21 @@ def build_successor(identifier, **fields):
     ("fields", "step"),
     [
         ({"id": "882"}, 1),
-        *(({"masterIdentifier": {"system": "s", "value": "2"}}, step) for step in (1, -1)),
+        *(
+            ({"id": None, "masterIdentifier": {"system": "s", "value": "2"}}, step)
+            for step in (1, -1)
+        ),
     ],
 )
 def test_replacement_finds_a_document_without_an_id(tmp_path, fields, step):
     identifier = {"system": "s", "value": "1"}
     documents = [
-        build_note("a", masterIdentifier=identifier),
+        build_note("a", id=None, masterIdentifier=identifier),
         build_successor(identifier, **fields),
     ]
+    options = ["--unique-ids"] if fields["id"] else []
     for document in documents[::step] * 2:
-        assert prepare_resources(tmp_path, document)["error"] is None
+        assert prepare_resources(tmp_path, document, options=options)["error"] is None
     assert read_all_notes(tmp_path) == ["b"]
 
 
@@ -106,11 +101,14 @@ def test_identifier_of_a_replaced_document_names_no_equal_id(tmp_path):
     assert read_all_notes(tmp_path) == ["a", "b"]
 
 
-def test_replacement_of_an_unknown_id_asks_if_documents_have_none(tmp_path):
-    prepare_resources(tmp_path, build_note("a"))
-    assert "not stored" in (prepare_resources(tmp_path, build_successor(None))["error"] or "")
-    for options in (["--skip-bad-rows"], []):
-        assert prepare_resources(tmp_path, build_successor(None), options=options)["error"] is None
+@pytest.mark.parametrize("successor_id", [None, "882"])
+@pytest.mark.parametrize("fields", [{}, {"masterIdentifier": {"system": "s", "value": "1"}}])
+def test_replacement_of_an_id_is_refused_if_documents_have_none(tmp_path, fields, successor_id):
+    document, successor = build_note("a", id=None, **fields), build_successor(None, id=successor_id)
+    assert "--source" in prepare_resources(tmp_path, successor, document)["error"]
+    prepare_resources(tmp_path, document)
+    assert "all have an id" in prepare_resources(tmp_path, successor)["error"]
+    assert read_all_notes(tmp_path) == ["a"]
 
 
 def prepare_posted_document(tmp_path, text, *options, **fields):
@@ -118,16 +116,20 @@ def prepare_posted_document(tmp_path, text, *options, **fields):
     return prepare_resources(tmp_path, wrap_entries(entry), options=options)["error"]
 
 
-def test_posted_id_with_two_texts_is_asked_about_once(tmp_path):
-    assert [prepare_posted_document(tmp_path, "a") for _ in range(2)] == [None, None]
-    assert "--trust-note-ids" in (prepare_posted_document(tmp_path, "b") or "")
-    assert prepare_posted_document(tmp_path, "b", "--trust-note-ids") is None
-    assert (prepare_posted_document(tmp_path, "c"), read_all_notes(tmp_path)) == (None, ["c"])
+@pytest.mark.parametrize("fields", [{}, {"masterIdentifier": {"value": "urn:1"}}])
+@pytest.mark.parametrize(
+    ("option", "expected_notes"), [("--unique-ids", ["b"]), ("--note-id-column=", ["a", "b"])]
+)
+def test_posted_id_is_declared_once(tmp_path, option, expected_notes, fields):
+    assert option.rstrip("=") in prepare_posted_document(tmp_path, "a", **fields)
+    assert prepare_posted_document(tmp_path, "a", option, **fields) is None
+    assert prepare_posted_document(tmp_path, "b", meta={"lastUpdated": "2026-01-02"}) is None
+    assert read_all_notes(tmp_path) == expected_notes
 
 
-def test_posted_id_with_two_texts_and_versions_asks(tmp_path):
-    prepare_posted_document(tmp_path, "a", meta={"lastUpdated": "2026-01-01"})
-    assert prepare_posted_document(tmp_path, "b", meta={"lastUpdated": "2026-01-02"})
+def test_posted_id_that_is_the_uuid_of_its_entry_asks_nothing(tmp_path):
+    entry = {"fullUrl": "urn:uuid:a", "resource": build_note("a"), "request": {"method": "POST"}}
+    assert prepare_resources(tmp_path, wrap_entries(entry))["added_count"] == 1
 
 
 @pytest.mark.parametrize(
@@ -159,16 +161,6 @@ def test_invalid_entry_hides_no_other_entry(tmp_path, entry):
     assert read_all_notes(tmp_path) == ["b"]
 
 
-@pytest.mark.parametrize("fields", [{}, {"masterIdentifier": {"system": "s", "value": "1"}}])
-def test_successor_with_an_id_asks_about_a_target_without_one(tmp_path, fields):
-    document, successor = build_note("a", **fields), build_successor(None, id="882")
-    assert "not stored" in (prepare_resources(tmp_path, successor, document)["error"] or "")
-    prepare_resources(tmp_path, document)
-    assert "not stored" in (prepare_resources(tmp_path, successor)["error"] or "")
-    for options in (["--skip-bad-rows"], []):
-        assert prepare_resources(tmp_path, successor, options=options)["error"] is None
-
-
 def test_unknown_target_that_no_stored_note_can_be_asks_nothing(tmp_path):
     run_unanswered(tmp_path, "a.csv", b"mrn,text\np,table\n")
     documents = [
@@ -185,17 +177,6 @@ def test_target_below_its_successor_asks_nothing(tmp_path):
     documents = [build_successor(None, id="882"), build_note("a", id="881"), build_note("other")]
     assert prepare_resources(tmp_path, *documents)["error"] is None
     assert read_all_notes(tmp_path) == ["b", "other"]
-
-
-def test_link_of_a_removed_patient_to_an_unknown_identifier_asks(tmp_path):
-    prepare_resources(tmp_path, build_note("a", 5), build_note("other", 6))
-    run_remove(tmp_path, "--patient=5")
-    patient = build_linked_patient("123")
-    assert "--moved-notes" in (prepare_resources(tmp_path, patient)["error"] or "")
-    for options in (["--moved-notes=same-patient"], []):
-        assert prepare_resources(tmp_path, patient, options=options)["error"] is None
-    assert prepare_resources(tmp_path, build_note("b", 123))["error"] is None
-    assert read_all_notes(tmp_path) == ["other"]
 
 
 def test_document_without_a_patient_beside_it_takes_the_new_record_number(tmp_path):
@@ -215,29 +196,8 @@ def test_new_record_number_in_a_later_export_splits_no_patient(tmp_path):
     for day, (number, text) in enumerate([("100", "a"), ("200", "b")], 1):
         meta = {"lastUpdated": f"2026-01-0{day}"}
         write_export(tmp_path, f"{day}/", number, [build_note(text, id=text)], meta=meta)
-    prepare_with_answer(tmp_path, "exports", "same-patient")
+    assert run_unanswered(tmp_path, "exports", None, "--patient-system=own")["error"] is None
     assert list_units(tmp_path) == [["a", "b"]]
-
-
-@pytest.mark.parametrize(
-    ("target_id", "expected_notes"), [("881", ["b", "other"]), ("1", ["a", "other"])]
-)
-def test_replacement_of_a_removed_id_asks_only_if_the_removal_missed(
-    tmp_path, target_id, expected_notes
-):
-    prepare_resources(tmp_path, build_note("a", id=target_id), build_note("other", id="2"))
-    run_remove(tmp_path, "--note-id=881")
-    error = prepare_resources(tmp_path, build_successor(None))["error"]
-    assert (error is None, read_all_notes(tmp_path)) == (target_id == "881", expected_notes)
-
-
-@pytest.mark.parametrize(("options", "unit_count"), [([], 2), (["--replace-answers"], 1)])
-def test_denied_link_prevails_unless_answers_are_replaced(tmp_path, options, unit_count):
-    resources = [build_linked_patient("123"), build_note("a", 5), build_note("b", 123)]
-    denial = ["--moved-notes=other-patient", *NO_HELD_OUT]
-    for run_options in (denial, ["--moved-notes=same-patient", *options]):
-        assert prepare_resources(tmp_path, *resources, options=run_options)["error"] is None
-    assert len(list_units(tmp_path)) == unit_count
 
 
 @pytest.mark.parametrize("documents", [[], [build_note("b")]])
@@ -284,11 +244,11 @@ def test_deletion_in_a_transaction_of_another_server_asks(tmp_path):
         assert read_all_notes(tmp_path) == expected_notes
 
 
-@pytest.mark.xfail(strict=True, reason="a deletion by the document's own server is the same")
 def test_deletion_of_a_document_without_a_stored_server_asks(tmp_path):
     prepare_resources(tmp_path, build_note("a", id="1"))
     deletion = DELETION | {"fullUrl": "https://b.example/DocumentReference/1"}
-    assert prepare_resources(tmp_path, wrap_entries(deletion))["error"]
+    assert "--server-alias" in prepare_resources(tmp_path, wrap_entries(deletion))["error"]
+    assert read_all_notes(tmp_path) == ["a"]
 
 
 @pytest.mark.parametrize("resource_type", ["Patient", "Encounter"])
@@ -315,17 +275,16 @@ CHANGES = pytest.mark.parametrize("entry", [DELETION, {"resource": build_note("b
 
 @CHANGES
 @pytest.mark.parametrize("hosts", [(None, "b.test"), ("a.test", None), (None, None)])
-@pytest.mark.parametrize(
-    "option", ["--server-alias=a.test=b.test", "--trust-note-ids", "--note-id-prefix=b"]
-)
+@pytest.mark.parametrize("option", ["--server-alias=a.test=b.test", "--note-id-prefix=b"])
 def test_change_without_both_servers_asks_if_the_source_has_two(tmp_path, entry, hosts, option):
-    prepare_resources(tmp_path, wrap_hosted_entry({"resource": build_note("a", id="1")}, hosts[0]))
-    prepare_hosted_document(tmp_path, "a.test", "2")
+    stored = wrap_hosted_entry({"resource": build_note("a", id="1")}, hosts[0])
+    prepare_resources(tmp_path, stored, options=["--server-alias=a.test"])
     bundles = [
         wrap_hosted_entry(entry, hosts[1]),
         wrap_hosted_entry({"resource": build_note("c", "q", id="3")}, "b.test", "3"),
     ]
-    assert "several FHIR" in (prepare_resources(tmp_path, *bundles)["error"] or "")
+    report = prepare_resources(tmp_path, *bundles, options=["--trust-note-ids"])
+    assert "another server" in report["error"]
     assert prepare_resources(tmp_path, *bundles, options=[option])["error"] is None
     assert ("a" in read_all_notes(tmp_path)) == (option == "--note-id-prefix=b")
 
@@ -334,7 +293,7 @@ def test_change_without_both_servers_asks_if_the_source_has_two(tmp_path, entry,
 @pytest.mark.parametrize("hosts", [(None, "a.test"), ("a.test", None)])
 def test_change_without_both_servers_applies_if_the_source_has_one(tmp_path, entry, hosts):
     prepare_resources(tmp_path, wrap_hosted_entry({"resource": build_note("a", id="1")}, hosts[0]))
-    prepare_hosted_document(tmp_path, "a.test", "2")
+    prepare_hosted_document(tmp_path, "a.test", "2", "--server-alias=a.test")
     other = wrap_hosted_entry({"resource": build_note("c", "q", id="3")}, "b.test", "3")
     assert prepare_resources(tmp_path, other, options=["--note-id-prefix=b"])["error"] is None
     assert prepare_resources(tmp_path, wrap_hosted_entry(entry, hosts[1]))["error"] is None

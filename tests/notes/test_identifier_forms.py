@@ -58,17 +58,28 @@ def test_numeric_prefix_separates_identifiers(tmp_path):
 
 
 def test_subject_that_changes_from_id_to_identifier_asks_and_keeps_its_unit(tmp_path):
-    documents = [build_patient_document(name, name) for name in "ab"]
-    prepare_resources(tmp_path, *documents, options=NO_HELD_OUT)
+    stored = [build_patient_document(name, name) for name in "ab"]
+    prepare_resources(tmp_path, *stored, options=NO_HELD_OUT)
     run_remove(tmp_path, "--patient=b")
     patients = [build_patient("a", "1"), build_patient("b", "2")]
     documents = [
-        build_document(f"later {patient['id']}", subject={"identifier": patient["identifier"][0]})
+        build_document(
+            f"later {patient['id']}",
+            id=patient["id"] * 2,
+            subject={"identifier": patient["identifier"][0]},
+        )
         for patient in patients
     ]
     assert "--patient-system" in prepare_resources(tmp_path, *documents)["error"]
-    options = ["--patient-system=urn:mrn", *NO_HELD_OUT]
-    assert prepare_resources(tmp_path, *documents, *patients, options=options)["error"] is None
+    resources, options = (
+        [*stored, *documents, *patients],
+        ["--patient-system=urn:mrn", *NO_HELD_OUT],
+    )
+    for option in ("--replace-answers", "--moved-notes=same-patient"):
+        error = prepare_resources(tmp_path, *resources, options=options)["error"]
+        assert option.partition("=")[0] in error
+        options.append(option)
+    assert prepare_resources(tmp_path, *resources, options=options)["error"] is None
     assert list_units(tmp_path) == [["a", "later a"]]
 
 
@@ -84,19 +95,19 @@ def test_bulk_export_finds_its_patients_in_a_later_file(tmp_path):
 @pytest.mark.parametrize("forms", [("NFC", "NFD"), ("NFD", "NFC")])
 def test_encoding_of_accents_does_not_make_another_text(tmp_path, forms):
     first, second = (unicodedata.normalize(form, "Fièvre") for form in forms)
-    prepare_rows(tmp_path, (1, "", first))
+    prepare_rows(tmp_path, (1, "", first), options=["--note-id-column="])
     assert prepare_rows(tmp_path, (1, "", second))["duplicate_count"] == 1
     assert read_all_notes(tmp_path) == [first]
     assert remove_records(tmp_path, {"mrn": 1, "text": second})["removed_count"] == 1
     assert prepare_rows(tmp_path, (1, "", first), (1, "", second))["withdrawn_count"] == 2
 
 
-@pytest.mark.parametrize("option", ["--note-id-prefix", "--patient-system"])
+@pytest.mark.parametrize("option", ["--source", "--patient-system"])
 def test_equal_values_of_two_fhir_systems_ask(tmp_path, option):
     for system in ("north", "south"):
         identifier = {"system": system, "value": "1"}
         fields = {"subject": {"identifier": identifier}}
-        if option == "--note-id-prefix":
+        if option == "--source":
             fields = {"identifier": [identifier], "subject": {"reference": "Patient/1"}}
         report = prepare_resources(tmp_path, build_document(system, **fields))
     assert option in report["error"] and read_all_notes(tmp_path) == ["north"]
@@ -128,16 +139,14 @@ def test_old_identifier_of_another_system_merges_no_current_number(tmp_path, ste
     assert list_units(tmp_path) == [["<1>"], ["<2>"], ["<4>"]]
 
 
-@pytest.mark.parametrize(
-    ("option", "unit_count"), [("--moved-notes=same-patient", 1), ("--patient-system=urn:mrn", 2)]
-)
-def test_old_identifier_that_equals_a_number_without_a_system_asks(tmp_path, option, unit_count):
+def test_old_identifier_that_equals_a_number_without_a_system_asks(tmp_path):
     prepare_rows(tmp_path, (2, 1, "a"))
     document = build_migrated_document("1", "2")
-    assert "--patient-system" in prepare_resources(tmp_path, document)["error"]
-    for options in ([option], []):
+    for options in ([], ["--moved-notes=same-patient"]):
+        assert "--patient-system" in prepare_resources(tmp_path, document, options=options)["error"]
+    for options in (["--patient-system=urn:mrn"], []):
         assert prepare_resources(tmp_path, document, options=options)["error"] is None
-    assert len(list_units(tmp_path)) == unit_count
+    assert len(list_units(tmp_path)) == 2
 
 
 @pytest.mark.parametrize(

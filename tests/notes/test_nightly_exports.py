@@ -38,7 +38,7 @@ def test_year_of_exports_equals_one_clean_export(tmp_path):
     hospital, splits = Hospital(seed=1, note_bytes=1000), {}
     hospital.write_history(tmp_path / "a.csv", 100)
     run_unanswered(tmp_path, "a.csv", None, *ANSWERS)
-    running_node, totals = open_prepared(tmp_path), {"merged_patient_count": 0}
+    running_node, totals = open_prepared(tmp_path), {"moved_count": 0}
     totals |= {"amended_count": 0, "retracted_count": 0, "withdrawn_count": 0}
     for night in range(365):
         hospital.write_night(tmp_path / "a.csv", 6)
@@ -92,7 +92,8 @@ def test_retraction_erases_the_stored_copy_and_an_old_export_does_not_undo_it(
     tmp_path, fields, document_id
 ):
     document = build_document("<wrong>", subject={"reference": "Patient/1"}, **document_id)
-    prepare_resources(tmp_path, document, build_document("other"), options=["--patient-column="])
+    other = build_document("other", **dict.fromkeys(document_id, "8"))
+    prepare_resources(tmp_path, document, other, options=["--patient-column="])
     report = prepare_resources(tmp_path, document | fields)
     assert (report["retracted_count"], report["error"]) == (1, None)
     assert prepare_resources(tmp_path, document)["outdated_count"] == 1
@@ -123,14 +124,13 @@ def test_version_orders_amendments_and_retractions(tmp_path):
     assert "--retracted-status" in report["error"]
 
 
-@pytest.mark.parametrize("has_note_ids", [True, False])
-def test_new_record_numbers_create_no_unit_and_change_no_split(tmp_path, has_note_ids):
+@pytest.mark.parametrize(
+    "options", [["--moved-notes=merge"], ["--note-id-column=", "--same-text=same-patient"]]
+)
+def test_new_record_numbers_create_no_unit_and_change_no_split(tmp_path, options):
     def prepare_numbers(offset):
-        rows = [
-            (index % 100 + offset, index if has_note_ids else "", f"<{index}>")
-            for index in range(1000)
-        ]
-        return prepare_rows(tmp_path, *rows)
+        rows = [(index % 100 + offset, index, f"<{index}>") for index in range(1000)]
+        return prepare_rows(tmp_path, *rows, options=options)
 
     prepare_numbers(0)
     splits, units = read_splits(tmp_path), list_units(tmp_path)
@@ -165,7 +165,7 @@ def test_rebuilt_directory_keeps_the_splits_of_new_record_numbers_and_merges(tmp
     ],
 )
 def test_unreadable_row_that_may_be_a_retraction_fails_the_import(tmp_path, line):
-    content = encode_json_lines([build_document("b")]) + line.encode()
+    content = encode_json_lines([build_document("b", id="8")]) + line.encode()
     assert "--skip-bad-rows" in run_unanswered(tmp_path, "a.ndjson", content)["error"]
 
 
@@ -176,7 +176,8 @@ def test_one_note_under_a_new_number_moves_the_patient_and_a_misfiled_note_only_
     options = ["--held-out-fraction=0.5", "--moved-notes=same-patient"]
     prepare_rows(tmp_path, (9, 5, "e"), (9, 1, "a"), options=options)
     assert list_units(tmp_path) == [["a", "b", "e"], ["c", "d"]]
-    prepare_rows(tmp_path, (9, 3, "c"))
+    assert "--moved-notes" in prepare_rows(tmp_path, (9, 3, "c"))["error"]
+    prepare_rows(tmp_path, (9, 3, "c"), options=["--moved-notes=other-patient"])
     assert list_units(tmp_path) == [["a", "b", "c", "e"], ["d"]]
 
 
@@ -185,8 +186,6 @@ def test_one_note_under_a_new_number_moves_the_patient_and_a_misfiled_note_only_
     [
         ((2, 7, "b"), "--trust-note-ids", [["b"]]),
         ((2, 7, "b"), "--note-id-prefix=letters", [["a"], ["b"]]),
-        ((2, 8, "a"), "--same-text=same-patient", [["a"]]),
-        ((2, 8, "a"), "--same-text=other-patient", [["a"], ["a"]]),
     ],
 )
 def test_uncertain_patient_stores_nothing_and_asks(tmp_path, row, option, expected_units):
@@ -272,17 +271,16 @@ def prepare_night(tmp_path):
 
 def test_changed_table_keeps_the_roles_of_its_columns(tmp_path, prepare_night):
     rows = [(1, 7, "entered-in-error", "03/01/2026", "a", "x"), (1, 8, "final", "", "b", "x")]
-    options = ["--text-column=BODY", "--ignore-other-columns"]
-    header, version_format = (*EXPORT_HEADER, "AUTHOR"), EXPORT_ANSWERS[-1]
-    assert "--version-format" in prepare_night(*rows, header=header, options=options)["error"]
-    assert not prepare_night(*rows, header=header, options=[*options, version_format])["error"]
+    header, options = (*EXPORT_HEADER, "AUTHOR"), ["--text-column=BODY", "--ignore-other-columns"]
+    assert "--replace-answers" in prepare_night(*rows, header=header, options=options)["error"]
+    options.append("--replace-answers")
+    assert not prepare_night(*rows, header=header, options=options)["error"]
     header = [name.lower() for name in reversed(EXPORT_HEADER)]
     assert not prepare_night(("c", "", "final", 9, 1), header=header)["error"]
     header, row = ("PATIENT_KEY", *EXPORT_HEADER[1:]), (1, 10, "final", "", "d")
-    assert "had the column 'pat'" in prepare_night(row, header=header, options=options)["error"]
-    assert not prepare_night(
-        row, header=header, options=["--patient-column=PATIENT_KEY", version_format]
-    )["error"]
+    assert "has the column 'PAT'" in prepare_night(row, header=header, options=options)["error"]
+    options = ["--patient-column=PATIENT_KEY", "--replace-answers"]
+    assert not prepare_night(row, header=header, options=options)["error"]
     prepare_night((1, 10, "final", "", "e"), header=header)
     assert list_units(tmp_path) == [["b", "c", "e"]]
 
@@ -361,7 +359,7 @@ def test_later_file_shortens_a_sharded_note(tmp_path):
     for index, shard in enumerate([rows[:2], rows[2:], rows[:2]]):
         (tmp_path / f"exports/{index}.csv").write_bytes(encode_rows((*HEADER, "line"), *shard))
     report = run_unanswered(tmp_path, "exports", None)
-    assert "its own directory" in (report["error"] or "")
+    assert "its own run" in (report["error"] or "")
     assert report["training_note_count"] == report["held_out_note_count"] == 0
 
 
@@ -376,9 +374,9 @@ def test_draft_addendum_does_not_skip_an_amendment(tmp_path):
 
 @pytest.mark.parametrize(
     ("second_text", "expected_text"),
-    [("b\nxy", "a\nb\nxy\nc"), ("b\nx", "a\nb\nx"), ("B", "a\nB"), ("b", "a\nb")],
+    [("b\nxy", "a\nb\nxy"), ("b\nx", "a\nb\nx"), ("B", "a\nB"), ("b", "a\nb")],
 )
-def test_draft_of_a_stored_row_hides_no_amendment(tmp_path, second_text, expected_text):
+def test_draft_line_is_omitted_until_it_is_final(tmp_path, second_text, expected_text):
     header, options = (*HEADER, "line", "state"), ["--status-column=state", "--draft-status=draft"]
     rows = [(1, 1, text, number, "final") for number, text in enumerate(["a", "b\nxy", "c"], 1)]
     prepare_rows(tmp_path, *rows, header=header, options=options)
@@ -386,21 +384,27 @@ def test_draft_of_a_stored_row_hides_no_amendment(tmp_path, second_text, expecte
     for _ in range(2):
         assert prepare_rows(tmp_path, *rows, header=header)["error"] is None
         assert read_all_notes(tmp_path) == [expected_text]
+    prepare_rows(tmp_path, *rows[:2], (1, 1, "C", 3, "final"), header=header)
+    assert read_all_notes(tmp_path) == [f"{expected_text}\nC"]
 
 
-def test_sharded_export_with_a_repeated_row_is_asked_about_once(tmp_path):
+def test_sharded_export_with_a_repeated_first_line_is_refused(tmp_path):
     (tmp_path / "export").mkdir()
     for index, row in enumerate([(1, 1, "a", 1), (1, 1, "b", 2), (1, 1, "a", 1)]):
         (tmp_path / f"export/{index}.csv").write_bytes(encode_rows((*HEADER, "line"), row))
-    assert "--complete-notes" in run_unanswered(tmp_path, "export", None)["error"]
-    for options in (["--complete-notes"], []):
-        assert run_unanswered(tmp_path, "export", None, *options)["error"] is None
-        assert read_all_notes(tmp_path) == ["a\nb"]
+    assert "only some of the exports" in run_unanswered(tmp_path, "export", None)["error"]
+    assert read_all_notes(tmp_path) == []
 
 
-def test_draft_keeps_a_note_with_a_blank_first_row_and_no_stored_row_count(tmp_path):
+def test_new_line_column_is_not_ignored_beside_a_declared_one(tmp_path):
     prepare_rows(tmp_path, (1, 1, "a\nb"))
     header, options = (*HEADER, "line", "state"), ["--status-column=state", "--draft-status=draft"]
     rows = [(1, 1, "", 1, "final"), (1, 1, "a", 2, "final"), (1, 1, "b", 3, "draft")]
-    assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
+    assert "--line-column" in prepare_rows(tmp_path, *rows, header=header, options=options)["error"]
     assert read_all_notes(tmp_path) == ["a\nb"]
+
+
+def test_equal_texts_with_their_own_identifiers_are_two_notes(tmp_path):
+    for row in ((1, 7, "a"), (2, 8, "a")):
+        assert prepare_rows(tmp_path, row)["error"] is None
+    assert list_units(tmp_path) == [["a"], ["a"]]

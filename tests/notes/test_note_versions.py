@@ -24,23 +24,23 @@ def prepare_nights(tmp_path, *nights, options=()):
     for index, rows in enumerate(nights):
         header = LINE_HEADER if len(rows[0]) == 4 else HEADER
         (tmp_path / f"{index}.csv").write_bytes(encode_rows(header, *rows))
-    return run_unanswered(tmp_path, ".", None, *NO_HELD_OUT, *options)["error"]
+    return run_unanswered(tmp_path, ".", None, "--order=file-name", *NO_HELD_OUT, *options)["error"]
 
 
 @pytest.mark.parametrize(
-    ("old", "new", "version_format", "is_in_doubt"),
+    ("old", "new", "version_format", "remedy"),
     [
-        ("12282026", "01052027", "%m%d%Y", False),
-        ("2026-12-01", "2026-02-03", "%Y-%d-%m", False),
-        ("1.9", "1.10", "dotted", True),
-        ("1.25", "1.5", "decimal", True),
-        ("20261228083000", "2027-01-05", "%Y%m%d%H%M%S", True),
+        ("12282026", "01052027", "%m%d%Y", None),
+        ("2026-12-01", "2026-02-03", "%Y-%d-%m", None),
+        ("1.9", "1.10", "dotted", "--conflicts"),
+        ("1.25", "1.5", "decimal", "--conflicts"),
+        ("20261228083000", "2027-01-05", "%Y%m%d%H%M%S", "--version-format"),
     ],
 )
-def test_format_orders_versions(tmp_path, old, new, version_format, is_in_doubt):
-    if is_in_doubt:
+def test_format_orders_versions(tmp_path, old, new, version_format, remedy):
+    if remedy:
         prepare_version(tmp_path, "old", old)
-        assert "--version-format" in prepare_version(tmp_path, "new", new)
+        assert remedy in prepare_version(tmp_path, "new", new)
     prepare_version(tmp_path, "old", old, f"--version-format={version_format}")
     assert prepare_version(tmp_path, "new", new) is None
     assert prepare_version(tmp_path, "old", old) is None
@@ -51,47 +51,55 @@ def test_date_without_its_leading_zero_is_refused(tmp_path):
     assert "--version-format" in prepare_version(tmp_path, "a", 1052027, "--version-format=%m%d%Y")
 
 
-def test_row_without_a_version_does_not_replace_a_note_with_one(tmp_path):
+@pytest.mark.parametrize(
+    ("answer", "expected"), [("keep-stored", "second"), ("use-new", "unknown")]
+)
+def test_row_without_a_version_does_not_replace_a_note_with_one(tmp_path, answer, expected):
     for text, version in (("first", ""), ("second", 2), ("first", "")):
         assert prepare_version(tmp_path, text, version) is None
-    assert "--ignore-versions" in prepare_version(tmp_path, "unknown", "")
-    options = ["--version-column="]
-    assert (
-        "--ignore-versions" in prepare_rows(tmp_path, (1, 1, "unknown"), options=options)["error"]
-    )
-    assert prepare_version(tmp_path, "unknown", "", "--skip-bad-rows") is None
+    assert "--conflicts" in prepare_version(tmp_path, "unknown", "")
+    report = prepare_rows(tmp_path, (1, 1, "unknown"), options=["--version-column="])
+    assert "--replace-answers" in report["error"]
     assert read_all_notes(tmp_path) == ["second"]
-    prepare_version(tmp_path, "unknown", "", "--ignore-versions")
-    assert read_all_notes(tmp_path) == ["unknown"]
+    for options in ([f"--conflicts={answer}"], []):
+        assert prepare_version(tmp_path, "unknown", "", *options) is None
+        assert read_all_notes(tmp_path) == [expected]
 
 
 def test_nanosecond_times_are_versions(tmp_path):
     times = pyarrow.array([2 * 10**18 + 700, 10**18 + 700], pyarrow.timestamp("ns", "UTC"))
-    table = pyarrow.table({"note_id": [1, 1], "changed": times, "text": ["new", "old"]})
+    table = pyarrow.table(
+        {"mrn": [1, 1], "note_id": [1, 1], "changed": times, "text": ["new", "old"]}
+    )
     pyarrow.parquet.write_table(table, tmp_path / "a.parquet")
     run_unanswered(tmp_path, "a.parquet", None, "--version-column=changed")
     assert read_all_notes(tmp_path) == ["new"]
 
 
-def test_files_and_subdirectories_are_read_in_one_order(tmp_path):
+@pytest.mark.parametrize("names", [("2026/12-31", "2027-01-01"), ("night9", "night10")])
+def test_file_names_order_exports_once_declared(tmp_path, names):
     (tmp_path / "2026").mkdir()
-    for name, text in (("2026/12-31.csv", "old"), ("2027-01-01.csv", "new")):
-        (tmp_path / name).write_bytes(encode_rows(HEADER, (1, 1, text)))
-    run_unanswered(tmp_path, ".", None)
-    assert read_all_notes(tmp_path) == ["new"]
+    for name, text in zip(names, ("old", "new"), strict=True):
+        (tmp_path / f"{name}.csv").write_bytes(encode_rows(HEADER, (1, 1, text)))
+    assert "--order file-name" in run_unanswered(tmp_path, ".", None)["error"]
+    for source, options in ((".", ["--order=file-name"]), (".", []), (f"{names[0]}.csv", [])):
+        assert run_unanswered(tmp_path, source, None, *options)["error"] is None
+        assert read_all_notes(tmp_path) == ["new"]
 
 
-def test_export_of_only_a_changed_first_line_asks(tmp_path):
-    prepare_rows(tmp_path, (1, 1, 1, "a"), (1, 1, 2, "b"), header=LINE_HEADER)
-    assert "--complete-notes" in prepare_rows(tmp_path, (1, 1, 1, "A"), header=LINE_HEADER)["error"]
-    assert read_all_notes(tmp_path) == ["a\nb"]
-    prepare_rows(tmp_path, (1, 1, 1, "A"), header=LINE_HEADER, options=["--complete-notes"])
-    assert read_all_notes(tmp_path) == ["A"]
+def test_export_of_only_changed_first_lines_asks(tmp_path):
+    texts = {1: "a", 2: "second line"}
+    rows = [(note_id, note_id, *line) for note_id in range(1, 11) for line in texts.items()]
+    prepare_rows(tmp_path, *rows, header=LINE_HEADER)
+    rows = [(note_id, note_id, 1, "A") for note_id in range(1, 11)]
+    assert "--allow-erasing" in prepare_rows(tmp_path, *rows, header=LINE_HEADER)["error"]
+    assert read_all_notes(tmp_path) == ["a\nsecond line"] * 10
 
 
-@pytest.mark.parametrize("night", [[(1, 1, 1, "a"), (1, "01", 2, "b")], [(1, 1, "a\nb")]])
-def test_second_night_of_a_run_deletes_a_last_line(tmp_path, night):
-    assert not prepare_nights(tmp_path, [(1, 1, 1, "a"), (1, 1, 2, "b"), (1, 1, 3, "c")], night)
+def test_second_night_of_a_run_deletes_a_last_line(tmp_path):
+    first = [(1, 1, 1, "a"), (1, 1, 2, "b"), (1, 1, 3, "c")]
+    assert "--line-column" in prepare_nights(tmp_path, first, [(1, 1, "a\nb")])
+    assert not prepare_nights(tmp_path, first, [(1, 1, 1, "a"), (1, "01", 2, "b")])
     assert read_all_notes(tmp_path) == ["a\nb"]
 
 
@@ -105,7 +113,8 @@ def test_second_night_of_a_run_changes_a_record_number(tmp_path, line):
 
 def test_second_text_of_a_repeated_note_asks(tmp_path):
     prepare_rows(tmp_path, (1, 1, "a"))
-    assert "rows of one file" in prepare_rows(tmp_path, (1, 1, "a"), (1, 1, "addendum"))["error"]
+    assert "no version" in prepare_rows(tmp_path, (1, 1, "a"), (1, 1, "addendum"))["error"]
+    assert read_all_notes(tmp_path) == ["a"]
 
 
 def test_note_without_a_text_in_the_second_night_of_a_run_asks(tmp_path):
@@ -138,19 +147,12 @@ def test_sharded_exports_of_one_run_keep_every_line(tmp_path, nights, separator)
             path.write_bytes(encode_rows(LINE_HEADER, *rows))
     report = run_unanswered(tmp_path, ".", None)
     error = report["error"]
-    if separator == "-" and nights[1][0] == "c":
+    if nights[1][0] == "c":
         # The same files result if the first export has line c, and the second one deletes it.
-        assert "its own directory" in error
+        assert "its own run" in error
         assert report["training_note_count"] == report["held_out_note_count"] == 0
     else:
         assert error is None and read_all_notes(tmp_path) == ["a\nb\nc"]
-
-
-def test_export_of_only_a_changed_first_row_with_a_line_break_asks(tmp_path):
-    prepare_rows(tmp_path, (1, 1, 1, "title\r\na"), (1, 1, 2, "b"), header=LINE_HEADER)
-    report = prepare_rows(tmp_path, (1, 1, 1, "title\r\nA"), header=LINE_HEADER)
-    assert "--complete-notes" in (report["error"] or "")
-    assert prepare_rows(tmp_path, (1, 1, 1, "title\r\na"), header=LINE_HEADER)["amended_count"] == 1
 
 
 def test_restoration_keeps_the_retraction_of_a_note_with_lines(tmp_path):
@@ -161,12 +163,11 @@ def test_restoration_keeps_the_retraction_of_a_note_with_lines(tmp_path):
         assert read_all_notes(tmp_path) == expected_notes
 
 
-@pytest.mark.parametrize("last_row", [(1, 1, 2, "B", "draft"), ("", 1, 2, "b", "final")])
-def test_skipped_last_line_truncates_no_stored_note(tmp_path, last_row):
+def test_skipped_last_line_truncates_no_stored_note(tmp_path):
     header = (*LINE_HEADER, "state")
     options = ["--status-column=state", "--draft-status=draft", "--skip-bad-rows"]
     rows = [(2, 2, 1, "c", "final"), (1, 1, 1, "a", "final")]
-    for row in ((1, 1, 2, "b", "final"), last_row):
+    for row in ((1, 1, 2, "b", "final"), ("", 1, 2, "b", "final")):
         assert prepare_rows(tmp_path, *rows, row, header=header, options=options)["error"] is None
         assert read_all_notes(tmp_path) == ["a\nb", "c"]
     drafts = [(1, 1, number, "unsigned", "draft") for number in (1, 2)]
@@ -211,20 +212,13 @@ def test_utc_version_is_independent_of_the_local_zone(tmp_path):
     assert read_all_notes(tmp_path) == ["new"]
 
 
-@pytest.mark.parametrize(
-    ("text", "other", "expected_order"),
-    [("10:10 EST", "15:00 UTC", 1), ("10:10 EST", "15:20 GMT", -1), ("10:10 EST", None, -1)],
-)
-def test_zone_name_counts_unless_an_earlier_release_dropped_it(text, other, expected_order):
-    """Without `other`, it is the float that release 0.4.0 stored for 10:30 EST."""
+@pytest.mark.parametrize(("other", "is_later"), [("15:00 UTC", True), ("15:20 GMT", False)])
+def test_zone_name_counts(other, is_later):
     code = f"""
-from parallax_walk.notes.versions import compare_versions, encode_version
+from parallax_walk.notes.readers.versions import parse_version
 time_format = "%Y-%m-%d %H:%M %Z"
-versions = [
-    encode_version("2027-01-05 " + text, time_format) if text else 1799145000.0
-    for text in {text, other}
-]
-assert compare_versions(*versions, time_format) == {expected_order}"""
+version, other = (parse_version("2027-01-05 " + t, time_format) for t in {"10:10 EST", other})
+assert (version > other) == {is_later}"""
     environment = os.environ | {"TZ": "EST5EDT,M3.2.0,M11.1.0"}
     subprocess.run([sys.executable, "-c", code], env=environment, check=True)
 
@@ -235,10 +229,9 @@ def test_hl7_time_without_seconds_is_not_read_with_them(tmp_path):
     assert "--version-format" in (prepare_version(tmp_path, "b", "202701052010-0500") or "")
 
 
-def test_hl7_times_of_different_precision_ask_if_their_order_is_in_doubt(tmp_path):
-    assert prepare_version(tmp_path, "a", "202701052000") is None
+def test_hl7_times_of_different_precision_are_refused(tmp_path):
     assert prepare_version(tmp_path, "b", "20270105200500") is None
-    assert "precision" in (prepare_version(tmp_path, "c", "202701052010") or "")
+    assert "precision" in prepare_version(tmp_path, "c", "202701052010")
     assert prepare_version(tmp_path, "c", "20270105201000") is None
     assert read_all_notes(tmp_path) == ["c"]
 
@@ -248,7 +241,8 @@ def test_format_that_ignores_the_meridiem_is_refused(tmp_path, first, second):
     assert prepare_version(tmp_path, first, f"5 {first}", "--version-format=%d %H:%M %p") is None
     assert "with %I" in (prepare_version(tmp_path, second, f"5 {second}") or "")
     options = ["--version-format=%d %I:%M %p", "--replace-answers"]
-    assert prepare_version(tmp_path, second, f"5 {second}", *options) is None
+    assert prepare_version(tmp_path, first, f"5 {first}", *options) is None
+    assert prepare_version(tmp_path, second, f"5 {second}") is None
     assert prepare_version(tmp_path, first, f"5 {first}") is None
     assert read_all_notes(tmp_path) == [second if "PM" in second else first]
 

@@ -191,24 +191,23 @@ def test_append_is_visible_to_an_open_dataset_and_skips_duplicates(tmp_path):
 
 KILL_DURING_IMPORT = """
 import os, pathlib, signal, sys
-from parallax_walk.notes import prepare, reading, writer
-from parallax_walk.notes.readers.rows import ReadOptions
-from parallax_walk.notes.note import NoteRecord
-
-def generate_records(reader):
-    yield from (NoteRecord(b"note %d" % index) for index in range(10_000))
-    os.kill(os.getpid(), signal.SIGKILL)
+from parallax_walk.notes import prepare
+from parallax_walk.notes.readers.options import ReadOptions
+from parallax_walk.notes.store import writer
 
 writer.WRITER_CACHE_KIB = 64
-reading.SourceReader.read_records = generate_records
-prepare.prepare_notes([], pathlib.Path(sys.argv[1]), ReadOptions(), prepare.StoreOptions())
+prepare.publish_notes = lambda *arguments: os.kill(os.getpid(), signal.SIGKILL)
+options = ReadOptions(ignores_other_columns=True)
+source, output = map(pathlib.Path, sys.argv[1:])
+prepare.prepare_notes([source], output, options, prepare.StoreOptions())
 """
 
 
 @pytest.mark.parametrize("stored_notes", [[], ["note 0", "note 1"]])
 def test_rerun_after_a_crash_stores_every_note_once(tmp_path, stored_notes):
     run_prepare(tmp_path, "a.csv", encode_csv(stored_notes))
-    process = subprocess.run([sys.executable, "-c", KILL_DURING_IMPORT, tmp_path / "out"])
+    (path := tmp_path / "b.csv").write_bytes(encode_csv(map("note {}".format, range(10_000))))
+    process = subprocess.run([sys.executable, "-c", KILL_DURING_IMPORT, path, tmp_path / "out"])
     assert process.returncode == -signal.SIGKILL
     assert read_all_notes(tmp_path) == stored_notes
     notes = [f"note {index}" for index in range(1000)]
@@ -218,10 +217,10 @@ def test_rerun_after_a_crash_stores_every_note_once(tmp_path, stored_notes):
 
 def test_newer_format_version_is_refused(tmp_path):
     run_prepare(tmp_path, "a.csv", encode_csv(NOTES))
-    sqlite3.connect(tmp_path / "out/notes.sqlite").execute("PRAGMA user_version = 5")
-    with pytest.raises(ConfigurationError, match="format version 5"):
+    sqlite3.connect(tmp_path / "out/notes.sqlite").execute("PRAGMA user_version = 6")
+    with pytest.raises(ConfigurationError, match="format version 6"):
         open_prepared(tmp_path)
-    with pytest.raises(ConfigurationError, match="format version 5"):
+    with pytest.raises(ConfigurationError, match="format version 6"):
         run_prepare(tmp_path, "a.csv", None)
 
 

@@ -35,7 +35,7 @@ IRREGULAR_CHANGES = (
     "add_template",
 )
 SHARDED_SEED_COUNT = 3
-SHARDED_CHANGES = ("draft_last_line", "revoke_link", "revoke_replacement", "recreate_document")
+SHARDED_CHANGES = ("draft_addendum", "revoke_link", "revoke_replacement", "recreate_document")
 
 
 def write_export(path, content):
@@ -52,7 +52,7 @@ def import_export(directory, export):
     write_export(directory / export.name, export.content)
     report = run_unanswered(directory, export.name, None, *export.options)
     options = list(export.options)
-    answers = [*export.answers, *[f"--moved-notes={export.moved_notes}"] * bool(export.moved_notes)]
+    answers = [*export.answers, "--moved-notes=other-patient"]
     for answer in answers * 2:
         if answer not in options and answer.partition("=")[0] in (report["error"] or ""):
             options.append(answer)
@@ -103,13 +103,13 @@ def check_history(tmp_path, model, events):
         elif event == "restore":
             restore_backup(tmp_path, later_exports)
         elif event.startswith("remove"):
-            arguments, answer = getattr(model, event)()
-            report = run_remove(tmp_path, *arguments)
-            if report["unanswered"]:
-                report = run_remove(tmp_path, *answer)
-            assert report["error"] is None
+            assert run_remove(tmp_path, *getattr(model, event)())["error"] is None
         else:
-            for export in getattr(model, event)():
+            numbers, exports = set(model.survivors.values()), getattr(model, event)()
+            # The hospital states each merge, so any other move is of a misfiled note.
+            for number in numbers.difference(model.survivors.values()):
+                run_data_command("link", tmp_path / "out", number, model.survivors[number])
+            for export in exports:
                 import_export(tmp_path, export)
                 later_exports.append(export)
         assert read_stored_units(tmp_path / "out") == model.list_expected_units(), event

@@ -22,42 +22,31 @@ def prepare_ward(tmp_path, *options):
     return prepare_rows(tmp_path, (1, 1, "ward", "Y"), header=header, options=options)["error"]
 
 
-@pytest.mark.parametrize(
-    ("columns", "options", "is_distinct"),
-    [
-        (["DELETED"], [], True),
-        (["FLAG", "MODALITY"], ["--ignore-other-columns"], True),
-        (["FLAG"], ["--note-id-prefix=radiology"], True),
-        (["FLAG"], [], False),
-    ],
-)
-def test_second_system_does_not_invert_the_statuses_of_the_first(
-    tmp_path, columns, options, is_distinct
-):
+@pytest.mark.parametrize("option", ["--source=radiology", "--note-id-prefix=radiology"])
+@pytest.mark.parametrize("columns", [["DELETED"], ["FLAG", "MODALITY"], ["FLAG"]])
+def test_second_system_does_not_invert_the_statuses_of_the_first(tmp_path, columns, option):
     prepare_ward(tmp_path, *WARD_STATUSES)
-    options = [*options, f"--status-column={columns[0]}", *INVERTED_STATUSES]
-    prepare_rows(
-        tmp_path, (2, 2, "film", *"N" * len(columns)), header=(*HEADER, *columns), options=options
-    )
-    assert (prepare_ward(tmp_path) is None) == is_distinct
-    assert read_all_notes(tmp_path) == ["film", "ward"]
-    assert prepare_ward(tmp_path, *WARD_STATUSES, "--replace-answers") is None
-    assert prepare_ward(tmp_path) is None
+    options = [f"--status-column={columns[0]}", *INVERTED_STATUSES, "--ignore-other-columns"]
+    row, header = (2, 2, "film", *"N" * len(columns)), (*HEADER, *columns)
+    assert "--source NAME" in prepare_rows(tmp_path, row, header=header, options=options)["error"]
+    assert not prepare_rows(tmp_path, row, header=header, options=[*options, option])["error"]
+    assert (prepare_ward(tmp_path) is None) == ("prefix" in option)
+    assert prepare_ward(tmp_path, "--source=table") is None
     assert read_all_notes(tmp_path) == ["film", "ward"]
 
 
 def test_answer_in_a_run_of_two_systems_changes_no_remembered_one(tmp_path):
     content = b"mrn,note_id,text,DELETED\n2,2,film,final\n"
-    run_unanswered(tmp_path, "b.csv", content, "--status-column=DELETED")
-    prepare_ward(tmp_path, *WARD_STATUSES)
+    run_unanswered(tmp_path, "b.csv", content, "--status-column=DELETED", "--source=film")
+    prepare_ward(tmp_path, *WARD_STATUSES, "--source=ward")
     report = run_unanswered(tmp_path, "b.csv", None, tmp_path / "a.csv", *INVERTED_STATUSES)
-    assert "separate run" in report["error"]
+    assert "--source" in report["error"]
     assert read_all_notes(tmp_path) == ["film", "ward"]
 
 
 def test_version_format_belongs_to_its_table(tmp_path):
     def prepare_version(column, row, *options):
-        options = [f"--version-column={column}", *options]
+        options = [f"--version-column={column}", f"--source={column}", *options]
         assert not prepare_rows(tmp_path, row, header=(*HEADER, column), options=options)["error"]
 
     prepare_version("EDITED", (1, 1, "old", "02/01/2026"), "--version-format=%d/%m/%Y")
@@ -67,16 +56,12 @@ def test_version_format_belongs_to_its_table(tmp_path):
     assert read_all_notes(tmp_path) == ["film", "new"]
 
 
-@pytest.mark.parametrize(
-    ("option", "row"),
-    [("--trust-note-ids", (2, 1, "b")), ("--same-text=other-patient", (2, 2, "a"))],
-)
-def test_answer_about_identity_belongs_to_its_table(tmp_path, option, row):
-    prepare_rows(tmp_path, (1, 1, "a"), options=[option])
-    header, options = ("patient_id", "note_id", "text"), ["--patient-column=patient_id"]
-    report = prepare_rows(tmp_path, row, header=header, options=options)
-    assert option.partition("=")[0] in report["error"]
-    assert prepare_rows(tmp_path, row)["error"] is None
+def test_answer_about_identity_belongs_to_its_table(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "a"), options=["--trust-note-ids"])
+    assert (
+        "--trust-note-ids" in prepare_rows(tmp_path, (2, 1, "b"), options=["--source=b"])["error"]
+    )
+    assert prepare_rows(tmp_path, (2, 1, "b"), options=["--source=table"])["error"] is None
 
 
 def test_fhir_source_remembers_that_its_identifiers_have_no_meaning(tmp_path):
@@ -99,9 +84,9 @@ def test_lost_patient_column_asks_until_it_is_answered(tmp_path, options, conten
     prepare_rows(tmp_path, (1, 1, "a"), options=options)
     assert "--patient-column" in run_unanswered(tmp_path, "b.csv", content)["error"]
     assert read_all_notes(tmp_path) == ["a"]
-    for answer in (["--patient-column="], []):
+    for answer in (["--source=b", "--patient-column="], ["--source=b"]):
         assert run_unanswered(tmp_path, "b.csv", None, *answer)["error"] is None
-    assert run_remove(tmp_path, "--notes", tmp_path / "b.csv")["removed_count"] == 1
+    assert run_remove(tmp_path, "--notes", tmp_path / "b.csv", *answer)["removed_count"] == 1
 
 
 def test_lost_column_that_was_named_by_its_default_name_asks(tmp_path):
@@ -132,8 +117,7 @@ def test_corrected_answer_leaves_no_stale_one_for_other_json_fields(tmp_path, fi
     prepare_resources(tmp_path, record, other, options=["--ignore-other-columns", *first_options])
     options = ["--status-column=state", "--retracted-status=x", "--replace-answers"]
     prepare_resources(tmp_path, record, options=options)
-    assert "status" in prepare_resources(tmp_path, other)["error"]
-    prepare_resources(tmp_path, other, options=options)
+    assert prepare_resources(tmp_path, other)["retracted_count"] == 1
     assert prepare_resources(tmp_path, record, other)["error"] is None
     assert read_all_notes(tmp_path) == []
 
@@ -145,10 +129,9 @@ def test_table_with_similar_columns_inherits_no_status(tmp_path, columns):
     row = (1, 1, "ward", "Y", "x")
     prepare_rows(tmp_path, row, header=(*header, "AUTHOR"), options=options + WARD_STATUSES)
     row, header = (2, 2, "film", "N", *columns), (*header, *columns)
-    assert (
-        "--current-status" in prepare_rows(tmp_path, row, header=header, options=options)["error"]
-    )
-    prepare_rows(tmp_path, row, header=header, options=options + INVERTED_STATUSES)
+    assert "--source NAME" in prepare_rows(tmp_path, row, header=header, options=options)["error"]
+    options += [*INVERTED_STATUSES, "--source=film"]
+    prepare_rows(tmp_path, row, header=header, options=options)
     assert read_all_notes(tmp_path) == ["film", "ward"]
 
 
@@ -166,15 +149,18 @@ def test_fhir_document_without_a_subject_asks_once(tmp_path, runs):
     assert read_all_notes(tmp_path) == ["a", "b"]
 
 
-@pytest.mark.parametrize(("prefix", "columns"), [("guide", []), ("", ["title"])])
-def test_absence_of_patients_belongs_to_its_source(tmp_path, prefix, columns):
+@pytest.mark.parametrize("prefix", ["guide", ""])
+def test_absence_of_patients_belongs_to_its_source(tmp_path, prefix):
     def prepare_guideline(*options):
-        header, options = ("note_id", "text", *columns), [f"--note-id-prefix={prefix}", *options]
-        return prepare_rows(tmp_path, (9, "guide", *columns), header=header, options=options)
+        options = ["--source=guide", f"--note-id-prefix={prefix}", *options]
+        return prepare_rows(tmp_path, (9, "guide"), header=HEADER[1:], options=options)
 
-    prepare_guideline("--patient-column=", "--ignore-other-columns")
-    prepare_rows(tmp_path, (1, 1, "a"))
-    assert "--patient-column" in prepare_rows(tmp_path, (2, "b"), header=HEADER[1:])["error"]
+    prepare_guideline("--patient-column=")
+    assert prepare_rows(tmp_path, (1, 1, "a"), options=["--ignore-other-columns"])["error"]
+    options = ["--source=ward"]
+    assert prepare_rows(tmp_path, (1, 1, "a"), options=options)["error"] is None
+    report = prepare_rows(tmp_path, (2, "b"), header=HEADER[1:], options=options)
+    assert "--patient-column" in report["error"]
     assert prepare_guideline()["error"] is None
 
 
@@ -184,8 +170,7 @@ def test_each_prefix_has_its_own_column_roles(tmp_path):
         return prepare_rows(tmp_path, (1, 2, 1, prefix), header=header, options=options)
 
     prepare_table("A", "--patient-column=A", "--ignore-other-columns")
-    for options in ([], ["--ignore-other-columns"]):
-        assert "--patient-column" in prepare_table("B", *options)["error"]
+    assert "--patient-column" in prepare_table("B")["error"]
     prepare_table("B", "--patient-column=B", "--ignore-other-columns")
     assert [prepare_table(prefix)["error"] for prefix in "AB"] == [None, None]
     run_remove(tmp_path, "--patient=1")
@@ -198,8 +183,16 @@ def test_json_export_with_fewer_fields_inherits_no_status(tmp_path):
     options = ["--status-column=flag", "--ignore-other-columns", *WARD_STATUSES]
     prepare_resources(tmp_path, ward, options=options)
     assert prepare_resources(tmp_path, film | {"flag": "final"})["error"] is None
-    assert "--current-status" in prepare_resources(tmp_path, film)["error"]
-    for record, options in ((film, INVERTED_STATUSES), (film, []), (ward, [])):
+    assert (
+        "--current-status"
+        in prepare_resources(tmp_path, film, options=["--source=b", options[0]])["error"]
+    )
+    for record, name, statuses in (
+        (film, "b", INVERTED_STATUSES),
+        (film, "b", []),
+        (ward, "table", []),
+    ):
+        options = [f"--source={name}", "--status-column=flag", *statuses]
         assert prepare_resources(tmp_path, record, options=options)["error"] is None
     assert read_all_notes(tmp_path) == ["film", "ward"]
 
@@ -225,19 +218,21 @@ def test_content_columns_of_one_table_do_not_apply_to_another(tmp_path, step):
         (b"mrn,text,completion\n1,prompt,answer\n", "--prompt-column=text"),
     ][::step]
     run_unanswered(tmp_path, "a.csv", *tables[0])
-    assert "--prompt-column" in run_unanswered(tmp_path, "a.csv", tables[1][0])["error"]
-    assert run_unanswered(tmp_path, "a.csv", *tables[1])["added_count"] == 1
-    for content, _ in tables:
-        assert run_unanswered(tmp_path, "a.csv", content)["duplicate_count"] == 1
+    assert run_unanswered(tmp_path, "a.csv", tables[1][0])["error"]
+    assert run_unanswered(tmp_path, "a.csv", *tables[1], "--source=b")["added_count"] == 1
+    for (content, _), name in zip(tables, ("table", "b"), strict=True):
+        assert (
+            run_unanswered(tmp_path, "a.csv", content, f"--source={name}")["duplicate_count"] == 1
+        )
 
 
 def test_ignored_note_identifier_of_one_table_does_not_apply_to_another(tmp_path):
     options = ["--note-id-column=", "--ignore-other-columns"]
     run_unanswered(tmp_path, "b.csv", b"mrn,note_id,text,ward\n1,1,a,x\n", *options)
-    assert "--note-id-column" in prepare_rows(tmp_path, (2, 7, "old"))["error"]
-    prepare_rows(tmp_path, (2, 7, "old"), options=["--note-id-column=note_id"])
-    prepare_rows(tmp_path, (2, 7, "new"))
-    assert run_unanswered(tmp_path, "b.csv", None, options[0])["error"] is None
+    assert "--source NAME" in prepare_rows(tmp_path, (2, 7, "old"))["error"]
+    prepare_rows(tmp_path, (2, 7, "old"), options=["--source=b"])
+    prepare_rows(tmp_path, (2, 7, "new"), options=["--source=b"])
+    assert run_unanswered(tmp_path, "b.csv", None, "--source=table")["error"] is None
     assert read_all_notes(tmp_path) == ["a", "new"]
 
 
@@ -245,9 +240,13 @@ def test_ignored_note_identifier_does_not_apply_to_json_with_fewer_fields(tmp_pa
     options = ["--note-id-column=", "--ignore-other-columns"]
     prepare_resources(tmp_path, {"mrn": 1, "note_id": 1, "text": "a", "ward": "x"}, options=options)
     record = {"mrn": 2, "note_id": 7, "text": "old"}
-    assert "--note-id-column" in prepare_resources(tmp_path, record)["error"]
-    prepare_resources(tmp_path, record, options=["--note-id-column=note_id"])
-    assert prepare_resources(tmp_path, record | {"text": "new"})["amended_count"] == 1
+    prepare_resources(tmp_path, record, options=["--source=b"])
+    assert (
+        prepare_resources(tmp_path, record | {"text": "new"}, options=["--source=b"])[
+            "amended_count"
+        ]
+        == 1
+    )
     assert read_all_notes(tmp_path) == ["a", "new"]
 
 

@@ -1,8 +1,6 @@
 """Nested and sparse JSON, and irregular CSV, are read correctly or refused with a remedy."""
 
-import contextlib
 import json
-import sqlite3
 
 import pyarrow.parquet
 import pytest
@@ -21,7 +19,6 @@ from tests.notes.note_files import (
 from tests.notes.test_nightly_exports import prepare_resources, prepare_rows
 
 STATUS_OPTIONS = ["--status-column=deleted", "--current-status=", "--retracted-status=Y"]
-KEEP_COPIES = ["--retract-any-copy"]
 EXAMPLE_HEADER = ("mrn", "prompt", "completion")
 
 
@@ -48,7 +45,7 @@ def test_item_and_wrapper_with_different_patients_are_refused(tmp_path, column, 
 def test_current_item_of_a_retracted_wrapper_is_refused(tmp_path):
     item = {"id": 1, "mrn": 7, "status": "final", "text": "a"}
     export = {"id": "page1", "mrn": "007", "status": "ok", "data": [item]}
-    options = ["--status-column=status", "--note-id-column=id"]
+    options = ["--status-column=status", "--note-id-column=id", "--current-status=ok"]
     assert prepare_resources(tmp_path, export, options=options)["added_count"] == 1
     report = prepare_resources(tmp_path, export | {"status": "entered-in-error"})
     assert "--status-column" in (report["error"] or "")
@@ -60,7 +57,7 @@ def test_current_object_may_omit_a_null_status(tmp_path, step, nightly_options):
     (tmp_path / "parts").mkdir()
     for index, record in enumerate([build_record(1), build_record(2, deleted="Y")][::step]):
         (tmp_path / f"parts/{index}.json").write_bytes(encode_json_lines([record]))
-    assert "no column" in run_unanswered(tmp_path, "parts", None, *STATUS_OPTIONS[::2])["error"]
+    assert "omitted" in run_unanswered(tmp_path, "parts", None, *STATUS_OPTIONS[::2])["error"]
     assert run_unanswered(tmp_path, "parts", None, *STATUS_OPTIONS)["error"] is None
     for night in ([build_record(3)], [build_record(4), build_record(1, deleted="Y")][::step]):
         assert prepare_resources(tmp_path, *night, options=nightly_options)["error"] is None
@@ -80,7 +77,8 @@ def test_renamed_status_field_is_not_taken_as_null(tmp_path, options):
     night = [build_record(2), build_record(1, removed="Y")]
     report = prepare_resources(tmp_path, *night, options=[*options, "--ignore-other-columns"])
     assert "--status-column" in report["error"]
-    prepare_resources(tmp_path, *night, options=["--status-column=removed", *STATUS_OPTIONS[1:]])
+    options = ["--status-column=removed", "--replace-answers"]
+    prepare_resources(tmp_path, *night, options=options)
     assert prepare_resources(tmp_path, *night)["error"] is None
     assert read_all_notes(tmp_path) == ["n2"]
 
@@ -105,8 +103,8 @@ def test_deletion_with_a_remembered_identifier_and_a_new_field_asks(tmp_path):
 def test_unnamed_columns_are_remembered_by_their_count(tmp_path):
     exports = [b",mrn,text\n0,1,a\n", b",,mrn,text\n0,0,1,a\n"]
     for content in exports:
-        assert "is not known" in run_unanswered(tmp_path, "a.csv", content)["error"]
-        run_prepare(tmp_path, "a.csv", content)
+        assert "column" in run_unanswered(tmp_path, "a.csv", content)["error"]
+        run_prepare(tmp_path, "a.csv", content, "--replace-answers")
     for content in (b"mrn,text\n1,a\n", exports[-1]):
         assert run_unanswered(tmp_path, "a.csv", content)["error"] is None
 
@@ -122,13 +120,13 @@ def test_unnamed_columns_are_remembered_by_their_count(tmp_path):
 )
 def test_malformed_last_line_truncates_no_note(tmp_path, header, defect):
     rows = [build_record(1, line=line, text=text) for line, text in enumerate("abc", 1)]
-    for last_rows in (rows[2:], [rows[2] | defect, build_record(3, line=1)]):
+    for last_rows in (rows[2:], [rows[2] | defect, build_record(7, line=1)]):
         lines = [
             ",".join(str(row.get(name, "x")) for name in header.split(","))
             for row in rows[:2] + last_rows
         ]
         run_prepare(tmp_path, "a.csv", "\n".join([header, *lines]).encode(), "--skip-bad-rows")
-    assert read_all_notes(tmp_path) == ["a\nb\nc", "n3"]
+    assert read_all_notes(tmp_path) == ["a\nb\nc", "n7"]
 
 
 @pytest.mark.parametrize("last_row", [(1, 1, 2, "b", 1), (1, 1, 2, "b", 3), (9, 1, 2, "b", 2)])
@@ -178,14 +176,14 @@ def test_note_with_an_empty_list_of_lines_is_no_empty_export(tmp_path):
     prepare_resources(tmp_path, note, options=["--note-id-column=event"])
     assert prepare_resources(tmp_path, note, note | {"event": 2, "rows": []})["error"] is None
     report = run_unanswered(tmp_path, "b.jsonl", encode_json_lines([note | {"rows": []}]))
-    assert "--skip-bad-rows" in (report["error"] or "")
+    assert "no valid note" in (report["error"] or "")
     assert run_remove(tmp_path, "--notes", tmp_path / "b.jsonl")["removed_count"] == 1
 
 
 @pytest.mark.parametrize(("versions", "step"), [((1, 2), 1), ((1, 2), -1), ((None, None), 1)])
 def test_older_export_does_not_undo_a_retraction_without_an_identifier(tmp_path, versions, step):
-    note = build_record(1, deleted=None, changed=versions[0])
-    retraction = note | {"note_id": None, "deleted": "Y", "changed": versions[1]}
+    note = {"mrn": 1, "text": "n1", "deleted": None, "changed": versions[0]}
+    retraction = note | {"deleted": "Y", "changed": versions[1]}
     options = [*STATUS_OPTIONS, "--version-column=changed"]
     for record in (*[note, retraction][::step], note):
         assert prepare_resources(tmp_path, record, options=options)["error"] is None
@@ -205,15 +203,16 @@ def test_prefixed_identifier_does_not_erase_the_note_of_another_system(tmp_path)
     with pytest.raises(ImportRefusedError, match="another --note-id-prefix"):
         run_remove(tmp_path, "--note-id=17", "--note-id-prefix=R")
     assert read_all_notes(tmp_path) == ["n1"]
-    options = ["--note-id-prefix=R", "--allow-prefix-change"]
-    prepare_resources(tmp_path, build_record(1, note_id=17, text="new"), options=options)
-    assert read_all_notes(tmp_path) == ["new"]
+    record, options = build_record(1, note_id=17, text="new"), ["--note-id-prefix=R"]
+    assert "--note-id-prefix" in prepare_resources(tmp_path, record, options=options)["error"]
+    assert read_all_notes(tmp_path) == ["n1"]
 
 
-@pytest.mark.xfail(strict=True, reason="a response's own status, such as ok, is undeclared too")
 def test_undeclared_status_of_a_wrapper_is_asked_about(tmp_path):
     export = {"status": "deleted", "notes": [build_record(1, status="final")]}
-    assert prepare_resources(tmp_path, export, options=["--status-column=status"])["error"]
+    error = prepare_resources(tmp_path, export, options=["--status-column=status"])["error"]
+    assert "enclosing object" in error and "--retracted-status" in error
+    assert read_all_notes(tmp_path) == []
 
 
 @pytest.mark.parametrize(
@@ -227,67 +226,45 @@ def test_undeclared_status_of_a_wrapper_is_asked_about(tmp_path):
 )
 def test_truncated_csv_file_changes_no_stored_note(tmp_path, content):
     for _ in range(2):
-        assert run_unanswered(tmp_path, "a.csv", content)["error"] is None
+        assert run_unanswered(tmp_path, "a.csv", content + b"\n")["error"] is None
     assert "line break" in (run_unanswered(tmp_path, "a.csv", content[:-2])["error"] or "")
     report = run_unanswered(tmp_path, "a.csv", content[:-2] + b"\r\n")
     assert report["amended_count"] + report["moved_count"] == 1
 
 
 @pytest.mark.parametrize("row", [b"1,1,Other", b'1,1,"No"', b"2,1,No evidence"])
-def test_complete_last_row_needs_no_line_break(tmp_path, row):
+def test_missing_final_line_break_is_declared_once(tmp_path, row):
     prepare_rows(tmp_path, (1, 1, "No evidence"))
     report = run_unanswered(tmp_path, "a.csv", b"mrn,note_id,text\n" + row)
+    assert "--replace-answers" in report["error"]
+    report = run_unanswered(tmp_path, "a.csv", None, "--replace-answers")
     assert report["amended_count"] + report["moved_count"] == 1
+    assert run_unanswered(tmp_path, "a.csv", None)["error"] is None
 
 
-@pytest.mark.xfail(strict=True, reason="a complete CSV file may lack its last line break too")
 def test_truncated_csv_file_stores_no_partial_new_note(tmp_path):
-    assert run_unanswered(tmp_path, "a.csv", b"mrn,note_id,text\n1,1,No evi")["error"]
+    prepare_rows(tmp_path, (2, 2, "a"))
+    report = run_unanswered(tmp_path, "a.csv", b"mrn,note_id,text\n1,1,No evi", "--skip-bad-rows")
+    assert "truncated" in report["error"]
+    assert read_all_notes(tmp_path) == ["a"]
 
 
-def prepare_status_rows(tmp_path, *rows, options=()):
-    """Each row is (note_id, text, version). One with an empty note_id is a retraction."""
-    return prepare_rows(
-        tmp_path,
-        *((1, "" if row[0] else "Y", *row) for row in rows),
-        header=("mrn", "deleted", "note_id", "text", "changed"),
-        options=[*STATUS_OPTIONS, "--version-column=changed", *options],
-    )
-
-
-@pytest.mark.parametrize("retraction_count", [1, 2])
+@pytest.mark.parametrize("options", [[], ["--deleted-notes=erase"], ["--deleted-notes=keep"]])
 @pytest.mark.parametrize("versions", [(1, 2), ("", "")])
-def test_repeated_text_retraction_erases_no_further_note(tmp_path, versions, retraction_count):
-    rows = [(number, "a", versions[0]) for number in (1, 2, 3)]
-    rows += [("", "a", versions[1])] * retraction_count
-    for options in (KEEP_COPIES, [], []):
-        assert prepare_status_rows(tmp_path, *rows, options=options)["error"] is None
-        assert read_all_notes(tmp_path) == ["a"] * (3 - retraction_count)
-
-
-def test_text_retraction_excludes_only_one_earlier_note(tmp_path):
-    rows = [(number, "a", number) for number in (1, 2, 3)]
-    for options in (KEEP_COPIES, []):
-        prepare_status_rows(tmp_path, ("", "a", 9))
-        assert prepare_status_rows(tmp_path, *rows, options=options)["error"] is None
-        assert read_all_notes(tmp_path) == ["a", "a"]
-
-
-def test_repeated_text_retraction_without_a_version_asks_about_another_note(tmp_path):
-    retraction = ("", "a", "")
-    prepare_status_rows(tmp_path, (1, "a", ""), retraction, (2, "a", ""))
-    assert "--deleted-notes" in (prepare_status_rows(tmp_path, retraction)["error"] or "")
-    for answer, expected in (("keep", ["a"]), ("erase", [])):
-        report = prepare_status_rows(tmp_path, retraction, options=[f"--deleted-notes={answer}"])
-        assert (report["error"], read_all_notes(tmp_path)) == (None, expected)
-
-
-def test_correction_follows_a_text_retraction(tmp_path):
-    for note_id, text in ((1, "wrong"), ("", "wrong"), (1, "right"), (1, "wrong")):
-        if text == "right":
-            answer_deletion_once(tmp_path, "keep", [(note_id, text, "")])
-        assert prepare_status_rows(tmp_path, (note_id, text, ""))["error"] is None
-    assert read_all_notes(tmp_path) == ["right"]
+@pytest.mark.parametrize(("stored_count", "index"), [(0, 0), (0, 1), (0, 2), (1, 1), (2, 0)])
+def test_retraction_without_the_identifier_of_its_source_is_refused(
+    tmp_path, stored_count, index, versions, options
+):
+    header = ("mrn", "deleted", "note_id", "text", "changed")
+    options = [*STATUS_OPTIONS, "--version-column=changed", *options]
+    rows = [(1, "", note_id, "a", versions[0]) for note_id in (1, 2)]
+    prepare_rows(tmp_path, *rows[:stored_count], header=header, options=options)
+    for note_id, expected_count in (("", stored_count), (1, 1)):
+        night = rows[stored_count:]
+        night.insert(index, (1, "Y", note_id, "a", versions[1]))
+        error = prepare_rows(tmp_path, *night, header=header, options=options)["error"]
+        assert error is None if note_id else "note identifier is missing" in error
+        assert read_all_notes(tmp_path) == ["a"] * expected_count
 
 
 @pytest.mark.parametrize("note_count", [1, 2])
@@ -302,7 +279,7 @@ def test_export_without_its_status_field_asks_before_it_retracts(tmp_path, note_
         assert "--allow-omitted-status" in (error or "")
     report = prepare_resources(tmp_path, *night, options=["--allow-omitted-status"])
     assert report["retracted_count"] == note_count
-    report = prepare_resources(tmp_path, build_record(7), options=["--status-column="])
+    report = prepare_resources(tmp_path, build_record(7), options=["--source=other"])
     assert report["added_count"] == 1
 
 
@@ -338,12 +315,12 @@ def test_truncated_identifier_or_escaped_quote_changes_no_note(tmp_path, content
         ("note_id,text,mrn\n1,a,100\n2,b,100", "note_id,text,mrn\n1,a,987\n2,b,987"),
     ],
 )
-def test_other_rows_confirm_an_unterminated_row(tmp_path, contents):
+def test_source_may_never_have_a_final_line_break(tmp_path, contents):
     (tmp_path / "parts").mkdir()
     for index, content in enumerate(contents):
         (tmp_path / f"parts/{index}.csv").write_text(content)
         for _ in range(2):
-            assert run_unanswered(tmp_path, "parts", None)["error"] is None
+            assert run_unanswered(tmp_path, "parts", None, "--order=file-name")["error"] is None
 
 
 def test_name_nan_is_an_answer_of_an_example(tmp_path):
@@ -360,36 +337,20 @@ def test_remembered_trust_does_not_confirm_a_prefix_collision(tmp_path):
 
 
 def test_draft_item_of_a_retracted_wrapper_is_refused(tmp_path):
-    options = ["--status-column=status", "--draft-status=draft"]
+    options = ["--status-column=status", "--draft-status=draft", "--current-status=ok"]
     prepare_resources(tmp_path, build_record(1, status="final"), options=options)
     for status in ("ok", "draft", "entered-in-error"):
         export = {"status": status, "notes": [build_record(1, status="draft")]}
         assert bool(prepare_resources(tmp_path, export)["error"]) == (status == "entered-in-error")
 
 
-def test_later_text_retraction_erases_a_further_note(tmp_path):
-    prepare_status_rows(tmp_path, (1, "a", 1), (2, "a", 1))
-    prepare_status_rows(tmp_path, ("", "a", 2), options=KEEP_COPIES)
-    for version, expected in ((2, ["a"]), (3, [])):
-        assert prepare_status_rows(tmp_path, ("", "a", version))["error"] is None
-        assert read_all_notes(tmp_path) == expected
-
-
-@pytest.mark.parametrize(
-    "value",
-    [
-        "Y",
-        pytest.param(
-            "yes",
-            marks=pytest.mark.xfail(
-                strict=True, reason="objects with a null status may have an optional field"
-            ),
-        ),
-    ],
-)
-def test_status_field_renamed_within_one_file_is_asked_about(tmp_path, value):
-    records = [build_record(1, deleted=None), build_record(2, removed=value)]
-    assert run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), *STATUS_OPTIONS)["error"]
+@pytest.mark.parametrize("value", ["Y", "yes"])
+@pytest.mark.parametrize("status", [None, "Y"])
+def test_status_field_renamed_within_one_file_is_asked_about(tmp_path, status, value):
+    records = [build_record(1, deleted=status), build_record(2, removed=value), build_record(3)]
+    error = run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), *STATUS_OPTIONS)["error"]
+    assert "line 2, field 4" in error and "--status-column" in error
+    assert read_all_notes(tmp_path) == []
 
 
 @pytest.mark.parametrize("step", [1, -1])
@@ -405,8 +366,9 @@ def test_status_field_renamed_beside_a_current_status_is_asked_about(tmp_path, s
 
 def test_known_flag_is_not_taken_for_a_renamed_status(tmp_path):
     first = [build_record(1, signed="Y", deleted=None), build_record(2, signed="Y", ward="a")]
+    options = [*STATUS_OPTIONS, "--ignore-column=ward", "--ignore-column=room"]
     for records in (first, [build_record(3, signed="Y", room=1), build_record(1, deleted="Y")]):
-        report = run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), *STATUS_OPTIONS)
+        report = run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), *options)
         assert report["error"] is None
 
 
@@ -416,134 +378,6 @@ def test_status_field_that_holds_an_object_is_not_null(tmp_path):
     assert "--status-column" in (report["error"] or "")
     run_prepare(tmp_path, "a.jsonl", None, "--status-column=deleted.flag", *STATUS_OPTIONS[1:])
     assert read_all_notes(tmp_path) == ["n2"]
-
-
-def downgrade_text_retraction(tmp_path):
-    """Leave what format version 3 stored for a retraction of a text at version 2."""
-    with contextlib.closing(sqlite3.connect(tmp_path / "out/notes.sqlite")) as database, database:
-        database.execute("DELETE FROM retractions WHERE length(digest) != 32")
-        database.execute("UPDATE retractions SET version = 2.0")
-
-
-def test_text_retraction_of_format_version_3_erases_no_further_note(tmp_path):
-    rows = [(1, "a", 1), (2, "a", 1), ("", "a", 2)]
-    prepare_status_rows(tmp_path, *rows, options=KEEP_COPIES)
-    downgrade_text_retraction(tmp_path)
-    for _ in range(2):
-        assert prepare_status_rows(tmp_path, *rows)["error"] is None
-        assert read_all_notes(tmp_path) == ["a"]
-
-
-def prepare_status_files(tmp_path, *files, options=()):
-    """Import one directory. Each file is a list of rows, as in `prepare_status_rows`."""
-    (tmp_path / "parts").mkdir(exist_ok=True)
-    for index, rows in enumerate(files):
-        lines = [f"1,{'' if row[0] else 'Y'},{','.join(map(str, row))}\n" for row in rows]
-        content = "mrn,deleted,note_id,text,changed\n" + "".join(lines)
-        (tmp_path / f"parts/{index}.csv").write_text(content)
-    options = [*STATUS_OPTIONS, "--version-column=changed", *options]
-    return run_unanswered(tmp_path, "parts", None, *options)["error"] or ""
-
-
-def answer_deletion_once(tmp_path, answer, *files, options=()):
-    assert "--deleted-notes" in prepare_status_files(tmp_path, *files)
-    assert not prepare_status_files(
-        tmp_path, *files, options=[f"--deleted-notes={answer}", *options]
-    )
-    assert not prepare_status_files(tmp_path, *files)
-
-
-def test_repeated_directory_restores_no_earlier_text_of_a_retracted_note(tmp_path):
-    files = [[(1, "original", "")], [(1, "amended", "")], [("", "amended", "")]]
-    assert not prepare_status_files(tmp_path, *files)
-    answer_deletion_once(tmp_path, "erase", *files)
-    assert read_all_notes(tmp_path) == []
-    answer_deletion_once(tmp_path, "keep", *files, [(1, "corrected", "")])
-    assert read_all_notes(tmp_path) == ["corrected"]
-
-
-@pytest.mark.parametrize(("answer", "expected"), [("keep", ["a"]), ("erase", [])])
-@pytest.mark.parametrize(
-    ("stored_rows", "files"),
-    [
-        ([(1, "a", ""), ("", "a", "")], [[(2, "a", ""), ("", "a", "")]]),
-        ([(1, "a", ""), ("", "a", ""), (2, "a", "")], [[(2, "a", ""), ("", "a", "")]]),
-        ([(1, "a", 1), (2, "a", 2)], [[("", "a", 5)], [("", "a", 5)]]),
-    ],
-)
-def test_second_text_retraction_asks_once(tmp_path, stored_rows, files, answer, expected):
-    prepare_status_rows(tmp_path, *stored_rows)
-    answer_deletion_once(tmp_path, answer, *files, options=KEEP_COPIES if len(files) > 1 else [])
-    assert read_all_notes(tmp_path) == expected
-
-
-@pytest.mark.parametrize(("answer", "expected"), [("keep", ["a"]), ("erase", [])])
-def test_second_text_retraction_in_descending_order_asks(tmp_path, answer, expected):
-    rows = [("", "a", 4), (2, "a", 3), ("", "a", 2), (1, "a", 1)]
-    assert "--deleted-notes" in prepare_status_files(tmp_path, rows)
-    assert not prepare_status_files(
-        tmp_path, rows, options=[f"--deleted-notes={answer}", *KEEP_COPIES]
-    )
-    assert read_all_notes(tmp_path) == expected
-
-
-@pytest.mark.parametrize("retraction_count", [0, 1])
-@pytest.mark.parametrize("is_version_3", [False, True])
-@pytest.mark.parametrize(
-    ("note_ids", "answer", "expected"),
-    [([2], None, "ab"), ([1, 2], None, "ab"), ([1], "keep", "ab"), ([1], "erase", "b")],
-)
-def test_replaced_directory_keeps_either_note_after_a_text_retraction(
-    tmp_path, note_ids, answer, expected, is_version_3, retraction_count
-):
-    prepare_status_rows(tmp_path, ("", "a", 2), (1, "a", 1), (2, "a", 1), options=KEEP_COPIES)
-    if is_version_3:
-        downgrade_text_retraction(tmp_path)
-    (tmp_path / "out").rename(tmp_path / "old")
-    rows = [(note_id, "a", 1) for note_id in note_ids] + [(3, "b", 1)]
-    rows += [("", "a", 2)] * retraction_count
-    # Format version 3 does not show whether its retraction matched any note.
-    if answer or (is_version_3 and note_ids == [2]):
-        answer_deletion_once(tmp_path, answer or "keep", rows)
-    for _ in range(2):
-        assert not prepare_status_files(tmp_path, rows)
-        assert sorted(read_all_notes(tmp_path)) == list(expected)
-
-
-@pytest.mark.parametrize("options", [[], ["--deleted-notes=erase", "--double-entries=keep"]])
-@pytest.mark.parametrize(
-    ("versions", "index"), [((1, 2), 0), ((1, 2), 1), ((1, 2), 2), (("", ""), 2)]
-)
-def test_text_retraction_that_matches_two_notes_is_refused(tmp_path, versions, index, options):
-    rows = [(1, "a", versions[0]), (2, "a", versions[0])]
-    rows.insert(index, ("", "a", versions[1]))
-    assert "--retract-any-copy" in prepare_status_files(tmp_path, rows, options=options)
-
-
-@pytest.mark.parametrize("versions", [(1, 2), ("", "")])
-def test_text_retractions_of_all_their_matches_do_not_ask(tmp_path, versions):
-    rows = [(1, "a", versions[0]), (2, "a", versions[0]), *[("", "a", versions[1])] * 2]
-    assert not prepare_status_files(tmp_path, rows)
-    assert read_all_notes(tmp_path) == []
-
-
-def test_text_retraction_erases_the_earlier_of_two_notes(tmp_path):
-    texts = [f"t{number:02}" for number in range(40)]
-    rows = [(f"{text}-{version}", text, version) for text in texts for version in (3, 1)]
-    assert not prepare_status_files(tmp_path, rows, [("", text, 2) for text in texts])
-    assert sorted(read_all_notes(tmp_path)) == texts
-
-
-def test_text_retraction_under_a_changed_number_erases_no_further_note(tmp_path):
-    rows = [("", 1, "a", 1), ("", 2, "a", 1), ("", 3, "b", 1), ("Y", "", "a", 2)]
-    for number, options in ((1, KEEP_COPIES), (7, []), (7, [])):
-        report = prepare_rows(
-            tmp_path,
-            *((number, *row) for row in rows),
-            header=("mrn", "deleted", "note_id", "text", "changed"),
-            options=[*STATUS_OPTIONS, "--version-column=changed", *options],
-        )
-        assert (report["error"], sorted(read_all_notes(tmp_path))) == (None, ["a", "b"])
 
 
 def test_older_single_note_file_does_not_hide_a_lost_status_field(tmp_path):
@@ -556,25 +390,15 @@ def test_older_single_note_file_does_not_hide_a_lost_status_field(tmp_path):
     assert read_all_notes(tmp_path) == ["n1"]
 
 
-@pytest.mark.xfail(strict=True, reason="a repetition of the first retraction is the same")
-def test_equal_text_retraction_of_a_later_run_erases_the_second_note(tmp_path):
-    prepare_status_rows(tmp_path, (1, "a", 1), (2, "a", 1), ("", "a", 5), options=KEEP_COPIES)
-    assert prepare_status_rows(tmp_path, ("", "a", 5))["error"] or not read_all_notes(tmp_path)
-
-
-@pytest.mark.xfail(strict=True, reason="a new retraction of the kept note is the same")
-def test_answer_about_a_text_retraction_without_a_version_is_remembered(tmp_path):
-    prepare_status_rows(tmp_path, (1, "a", ""), ("", "a", ""), (2, "a", ""))
-    answer_deletion_once(tmp_path, "keep", [("", "a", ""), (2, "a", "")])
-
-
-@pytest.mark.xfail(strict=True, reason="the other field may be the renamed status")
 def test_sparse_json_is_accepted_beside_a_file_of_deletions(tmp_path):
     (tmp_path / "parts").mkdir()
     records = [build_record(1, ward="a"), build_record(2, ward="a")]
     (tmp_path / "parts/1.jsonl").write_bytes(encode_json_lines(records))
     (tmp_path / "parts/2.jsonl").write_text(json.dumps({"mrn": 1, "note_id": 1, "deleted": "Y"}))
-    assert run_prepare(tmp_path, "parts", None, *STATUS_OPTIONS)["error"] is None
+    assert "--ignore-column" in run_prepare(tmp_path, "parts", None, *STATUS_OPTIONS)["error"]
+    for options in ([*STATUS_OPTIONS, "--ignore-column=ward"], []):
+        assert run_unanswered(tmp_path, "parts", None, *options)["error"] is None
+    assert read_all_notes(tmp_path) == ["n2"]
 
 
 @pytest.mark.parametrize("other_field_count", [0, 6])
@@ -593,13 +417,15 @@ def test_ignored_field_does_not_replace_a_named_one(tmp_path, option, fields, ot
     assert report["added_count"] == 1
     second = build_record(2, **fields)
     del second[option.partition("=")[2]]
-    assert "ignored column" in (prepare_resources(tmp_path, first, second)["error"] or "")
+    report = prepare_resources(tmp_path, first, second)
+    assert (report["bad_row_count"], len(read_all_notes(tmp_path))) == (1, 1)
+    assert bool(report["error"]) == option.startswith(("--patient", "--note-id"))
 
 
 def test_ignored_column_replaces_a_named_one_after_an_answer(tmp_path):
     run_prepare(tmp_path, "a.csv", b"mrn,text,redacted\n1,raw,a\n", "--text-column=redacted")
     assert "--text-column" in (run_unanswered(tmp_path, "a.csv", b"mrn,text\n2,b\n")["error"] or "")
-    for options in (["--text-column=text"], []):
+    for options in (["--text-column=text", "--replace-answers"], []):
         assert run_unanswered(tmp_path, "a.csv", None, *options)["error"] is None
     assert read_all_notes(tmp_path) == ["a", "b"]
 
@@ -615,8 +441,7 @@ def test_identifier_that_is_rounded_to_one_digit_is_refused(tmp_path, row):
     assert "rounded" in (prepare_rows(tmp_path, row)["error"] or "")
 
 
-def test_sparse_json_evicts_no_answer_of_another_source(tmp_path, monkeypatch):
-    monkeypatch.setattr("parallax_walk.notes.answers.MAX_TABLE_COUNT", 4)
+def test_sparse_json_evicts_no_answer_of_another_source(tmp_path):
     options = ["--text-column=redacted", "--status-column=state", "--retracted-status=amended"]
     header = b"mrn,note_id,state,text,redacted\n"
     run_prepare(tmp_path, "a.csv", header + b"99,99,final,raw,a\n", *options)
@@ -667,9 +492,9 @@ def test_patient_column_with_another_default_name_asks_once(tmp_path):
     prepare_rows(tmp_path, (1, 1, "a"))
     report = run_unanswered(tmp_path, "a.csv", b"patient_id,note_id,text\n7,2,b\n")
     assert "--patient-column" in (report["error"] or "")
-    for options in (["--patient-column=patient_id"], []):
+    for options in (["--patient-column=patient_id", "--replace-answers"], []):
         assert run_unanswered(tmp_path, "a.csv", None, *options)["error"] is None
-    assert prepare_rows(tmp_path, (1, 3, "c"))["added_count"] == 1
+    assert "--patient-column" in prepare_rows(tmp_path, (1, 3, "c"))["error"]
 
 
 @pytest.mark.parametrize(("number", "form"), [(12345670, "1.234567E7"), (10**8, "1.0E8")])
@@ -689,109 +514,76 @@ def test_blank_label_or_partly_null_template_options_are_refused(tmp_path, field
     assert next(iter(fields)) in (run_prepare(tmp_path, "b.parquet", None)["error"] or "")
 
 
-@pytest.mark.parametrize(("note_ids", "expected"), [([2], []), ([2, 1], ["a"])])
-def test_replaced_directory_applies_an_unmatched_text_retraction(tmp_path, note_ids, expected):
-    prepare_status_rows(tmp_path, ("", "a", 2), (1, "a", 1), (2, "a", 1), options=KEEP_COPIES)
-    downgrade_text_retraction(tmp_path)
-    (tmp_path / "out").rename(tmp_path / "old")
-    rows = [("", "a", 2), *((note_id, "a", 1) for note_id in note_ids)]
-    assert prepare_status_files(tmp_path, rows)
-    for options in (KEEP_COPIES if expected else ["--deleted-notes=erase"], []):
-        assert not prepare_status_files(tmp_path, rows, options=options)
-        assert read_all_notes(tmp_path) == expected
-
-
 def test_table_that_loses_its_default_identifier_column_asks(tmp_path):
     prepare_rows(tmp_path, (1, 1, "a"))
     report = prepare_rows(tmp_path, (1, "amended"), header=("mrn", "text"))
     assert report["error"] or read_all_notes(tmp_path) == ["amended"]
 
 
-def test_replaced_directory_does_not_ask_if_the_remaining_copy_is_retracted(tmp_path):
-    rows = [(1, "a", 1), (2, "a", 1), ("", "a", 2)]
-    prepare_status_rows(tmp_path, *rows, options=KEEP_COPIES)
-    (tmp_path / "out").rename(tmp_path / "old")
-    for _ in range(2):
-        assert not prepare_status_files(tmp_path, [*rows, ("", "a", 3)])
-        assert read_all_notes(tmp_path) == []
-
-
 @pytest.mark.parametrize("step", [1, -1])
 def test_optional_flag_of_a_sparse_export_is_not_a_status(tmp_path, step):
     records = [build_record(1, deleted="Y"), build_record(2, cosigned="Y"), build_record(3)]
     report = run_prepare(tmp_path, "a.jsonl", encode_json_lines(records[::step]), *STATUS_OPTIONS)
-    assert report["error"] is None
+    assert "--ignore-column" in report["error"]
+    for options in ([*STATUS_OPTIONS, "--ignore-column=cosigned"], []):
+        assert run_unanswered(tmp_path, "a.jsonl", None, *options)["error"] is None
     assert sorted(read_all_notes(tmp_path)) == ["n2", "n3"]
 
 
-@pytest.mark.xfail(strict=True, reason="a sparse export with an optional flag has the same objects")
-def test_status_field_renamed_within_one_sparse_file_is_asked_about(tmp_path):
-    records = [build_record(1, deleted="Y"), build_record(2, removed="Y"), build_record(3)]
-    assert run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), *STATUS_OPTIONS)["error"]
-
-
 @pytest.mark.parametrize("options", [[], ["--ignore-other-columns"], ["--text-column=text"]])
-@pytest.mark.parametrize(
-    ("content", "option", "column"),
-    [
-        (b"patient_id,note_id,text\n2,2,b\n", "--patient-column", "patient_id"),
-        (b"mrn,text\n2,b\n", "--note-id-column", ""),
-    ],
-)
-def test_similar_sources_alternate_after_one_answer(tmp_path, content, option, column, options):
-    (tmp_path / "parts").mkdir()
+@pytest.mark.parametrize("content", [b"patient_id,note_id,text\n2,2,b\n", b"mrn,text\n2,b\n"])
+def test_similar_sources_alternate_under_their_names(tmp_path, content, options):
     first = b"mrn,note_id,text\n1,1,a%d\n"
-    run_unanswered(tmp_path, "parts/a.csv", first % 0, *options)
+    run_unanswered(tmp_path, "a.csv", first % 0, *options)
     for extra_options in ([], ["--skip-bad-rows"]):
-        report = run_unanswered(tmp_path, "parts/b.csv", content, *options, *extra_options)
-        assert option in (report["error"] or "")
-    assert not run_unanswered(tmp_path, "parts/b.csv", None, f"{option}={column}", *options)[
-        "error"
-    ]
-    for number, paths in enumerate([["parts/a.csv", "parts/b.csv"]] * 2 + [["parts"]], 1):
-        (tmp_path / "parts/a.csv").write_bytes(first % number)
-        for path in paths:
-            assert run_unanswered(tmp_path, path, None, *options)["error"] is None
-        assert sorted(read_all_notes(tmp_path)) == [f"a{number}", "b"]
+        report = run_unanswered(tmp_path, "b.csv", content, *options, *extra_options)
+        assert "--source NAME" in report["error"]
+    for number in (1, 2):
+        for name, data in (("lab", content), ("table", first % number)):
+            assert not run_unanswered(tmp_path, "a.csv", data, f"--source={name}", *options)[
+                "error"
+            ]
+            assert "one of lab, table" in run_unanswered(tmp_path, "a.csv", data)["error"]
+        assert read_all_notes(tmp_path) == [f"a{number}", "b"]
 
 
-@pytest.mark.xfail(strict=True, reason="a second source or a sparse export has the same rows")
 @pytest.mark.parametrize(
     "record", [{"patient_id": 7, "document_id": 2, "text": "b"}, {"mrn": 1, "text": "amended"}]
 )
 def test_other_changes_of_default_columns_ask(tmp_path, record):
     run_unanswered(tmp_path, "a.jsonl", encode_json_lines([build_record(1)]))
-    assert run_unanswered(tmp_path, "a.jsonl", encode_json_lines([record]))["error"]
+    assert "--source" in run_unanswered(tmp_path, "a.jsonl", encode_json_lines([record]))["error"]
+    assert read_all_notes(tmp_path) == ["n1"]
 
 
-@pytest.mark.xfail(strict=True, reason="a name that any source of the prefix has is accepted")
 def test_patient_column_that_takes_the_name_of_another_source_asks(tmp_path):
     prepare_rows(tmp_path, (1, 1, "a"))
-    run_unanswered(tmp_path, "b.csv", b"patient_id,document_id,text\n2,2,b\n")
-    report = prepare_rows(tmp_path, (7, 3, "c"), header=("patient_id", "note_id", "text"))
-    assert "--patient-column" in (report["error"] or "")
+    run_unanswered(tmp_path, "b.csv", b"patient_id,document_id,text\n2,2,b\n", "--source=b")
+    for options, remedy in (([], "--source"), (["--source=table"], "--patient-column")):
+        report = run_unanswered(tmp_path, "a.csv", b"patient_id,note_id,text\n7,3,c\n", *options)
+        assert remedy in report["error"]
+    assert read_all_notes(tmp_path) == ["a", "b"]
 
 
-@pytest.mark.xfail(strict=True, reason="a second source without identifiers has the same rows")
 @pytest.mark.parametrize("has_second_source", [False, True])
 def test_lost_identifier_column_asks_despite_a_new_column_or_source(tmp_path, has_second_source):
     run_prepare(tmp_path, "a.csv", b"mrn,note_id,text\n1,1,a\n")
     content = b"mrn,ward,text\n1,x,amended\n"
     if has_second_source:
-        run_prepare(tmp_path, "b.csv", b"mrn,text\n2,b\n", "--note-id-column=")
+        run_prepare(tmp_path, "b.csv", b"mrn,text\n2,b\n", "--source=b")
         content = b"mrn,text\n1,amended\n"
     report = run_prepare(tmp_path, "a.csv", content)
-    assert "--note-id-column" in (report["error"] or "")
+    assert ("--source" if has_second_source else "--note-id-column") in report["error"]
+    assert read_all_notes(tmp_path) == ["a", "b"][: 1 + has_second_source]
 
 
 def test_json_file_with_two_patient_names_has_a_remedy(tmp_path):
     records = [build_record(1), {"patient_id": 2, "note_id": 2, "text": "n2"}]
     run_unanswered(tmp_path, "a.jsonl", encode_json_lines(records[:1]))
     report = run_unanswered(tmp_path, "a.jsonl", encode_json_lines(records))
-    assert "only the objects that have 'patient_id'" in report["error"]
+    assert "--source NAME" in report["error"]
     content = encode_json_lines(records[1:])
-    assert not run_unanswered(tmp_path, "b.jsonl", content, "--patient-column=patient_id")["error"]
-    assert run_unanswered(tmp_path, "a.jsonl", None)["error"] is None
+    assert not run_unanswered(tmp_path, "b.jsonl", content, "--source=b")["error"]
     assert sorted(read_all_notes(tmp_path)) == ["n1", "n2"]
 
 
@@ -803,79 +595,29 @@ def test_object_with_only_an_identifier_does_not_rename_the_patient_column(tmp_p
         assert read_all_notes(tmp_path) == ["a"]
 
 
-def prepare_status_lines(tmp_path, *lines, options=()):
-    content = "\n".join(["mrn,deleted,note_id,text,changed", *lines, ""]).encode()
-    options = [*STATUS_OPTIONS, "--version-column=changed", *options]
-    return run_unanswered(tmp_path, "a.csv", content, *options)["error"]
-
-
-@pytest.mark.parametrize("note_id", [1, 2])
-@pytest.mark.parametrize(
-    ("copy_count", "version", "expected_count"), [(2, 3, 0), (3, 3, 1), (2, 1, 1)]
-)
-def test_retractions_by_text_and_identifier_erase_two_copies(
-    tmp_path, note_id, copy_count, version, expected_count
-):
-    prepare_status_rows(tmp_path, *((number + 1, "a", 2) for number in range(copy_count)))
-    lines = ["1,Y,,a,4", f"1,Y,{note_id},a,{version}"]
-    for options in (KEEP_COPIES, KEEP_COPIES, []):
-        assert not prepare_status_lines(tmp_path, *lines, options=options)
-        assert read_all_notes(tmp_path) == ["a"] * expected_count
-
-
-@pytest.mark.xfail(strict=True, reason="the identifier may only repeat the retraction by text")
-def test_retractions_by_text_and_identifier_in_separate_runs_erase_two_copies(tmp_path):
-    # Separate runs make each note's row number in the database equal to its identifier.
-    for note_id in (1, 2):
-        prepare_status_lines(tmp_path, f"1,,{note_id},a,1")
-    prepare_status_lines(tmp_path, "1,Y,,a,2", options=KEEP_COPIES)
-    with contextlib.closing(sqlite3.connect(tmp_path / "out/notes.sqlite")) as database:
-        [(remaining_id,)] = database.execute("SELECT note_id FROM notes")
-    (erased_id,) = {1, 2} - {remaining_id}
-    error = prepare_status_lines(tmp_path, f"1,Y,{erased_id},a,3")
-    assert error or read_all_notes(tmp_path) == []
-
-
-def test_replaced_directory_does_not_ask_if_a_retraction_names_the_remaining_copy(tmp_path):
-    lines = ["1,Y,,a,2", "1,,1,a,1", "1,,2,a,1", "1,,3,b,1"]
-    assert not prepare_status_lines(tmp_path, *lines, options=KEEP_COPIES)
-    (tmp_path / "out").rename(tmp_path / "old")
-    for options in ([], ["--deleted-notes=keep"]):
-        assert not prepare_status_lines(tmp_path, *lines, "1,Y,2,a,3", options=options)
-        assert read_all_notes(tmp_path) == ["b"]
-
-
-@pytest.mark.xfail(strict=True, reason="only the latest retraction of a text is stored")
-def test_replaced_directory_applies_two_text_retractions_above_their_notes(tmp_path):
-    rows = [("", "a", 3), (2, "a", 2), (1, "a", 1), (3, "b", 1)]
-    prepare_status_rows(tmp_path, *rows, options=KEEP_COPIES)
-    (tmp_path / "out").rename(tmp_path / "old")
-    assert not prepare_status_files(tmp_path, [("", "a", 4), *rows])
-    assert read_all_notes(tmp_path) == ["b"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the field counts as a known flag")
 def test_renamed_status_that_first_holds_a_current_value_is_asked_about(tmp_path):
     options, errors = [*STATUS_OPTIONS, "--current-status=N"], []
     for fields in ({"deleted": "N"}, {"removed": "N"}, {"removed": "Y"}):
         content = encode_json_lines([build_record(1, deleted="N"), build_record(2, **fields)])
         errors.append(run_prepare(tmp_path, "a.jsonl", content, *options)["error"])
-    assert any(errors[1:])
+    assert errors[0] is None and all("--status-column" in error for error in errors[1:])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first run stores an implied mrn")
 def test_patient_column_change_asks_after_an_object_with_only_an_identifier(tmp_path):
     records = [{"patient_id": 2, "note_id": 2, "text": "n2"}, {"note_id": 3}]
     run_unanswered(tmp_path, "a.jsonl", encode_json_lines(records))
-    assert run_unanswered(tmp_path, "a.jsonl", encode_json_lines([build_record(902)]))["error"]
+    assert "--patient-column" in prepare_resources(tmp_path, build_record(902))["error"]
+    assert read_all_notes(tmp_path) == ["n2"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two files count as one table")
-def test_deletions_without_a_patient_field_cause_no_question_about_the_notes(tmp_path):
+def test_deletions_without_a_patient_field_cause_no_question_about_the_patient(tmp_path):
     notes = encode_json_lines([{"patient_id": 2, "note_id": 2, "text": "n2"}])
     run_unanswered(tmp_path, "a.jsonl", notes)
     deletions = encode_json_lines([{"note_id": 2, "text": "n2", "deleted": "Y"}])
     run_unanswered(
         tmp_path, "b.jsonl", deletions, "--status-column=deleted", "--retracted-status=Y"
     )
-    assert run_unanswered(tmp_path, "a.jsonl", notes)["error"] is None
+    assert "--current-status" in run_unanswered(tmp_path, "a.jsonl", notes)["error"]
+    for options in (["--current-status="], []):
+        assert run_unanswered(tmp_path, "a.jsonl", notes, *options)["error"] is None
+    assert read_all_notes(tmp_path) == []

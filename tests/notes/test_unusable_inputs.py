@@ -6,11 +6,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import pyarrow.parquet
 import pytest
 
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.notes import database, writer
-from parallax_walk.notes.initialization import open_tables
+from parallax_walk.notes.migrations.formats import open_tables
+from parallax_walk.notes.store import database, writer
 from tests.notes.note_files import encode_parquet, read_all_notes, run_data_command, run_unanswered
 from tests.notes.test_nightly_exports import prepare_resources, prepare_rows
 
@@ -21,20 +22,31 @@ def test_unknown_list_beside_an_empty_wrapper_is_asked_about_once(tmp_path):
     assert prepare_resources(tmp_path, {"data": [], "links": [1], "deleted": []})["error"] is None
     export = {"data": [], "deleted": [1]}
     assert "--ignore-other-columns" in (prepare_resources(tmp_path, export)["error"] or "")
-    for options in (["--ignore-other-columns"], []):
+    for options in (["--ignore-other-columns", "--replace-answers"], []):
         assert prepare_resources(tmp_path, export, options=options)["error"] is None
     assert prepare_resources(tmp_path, note)["error"] is None
     assert prepare_resources(tmp_path, {"data": [], "deleted": note["data"]})["error"]
 
 
-@pytest.mark.parametrize("log_name", ["_delta_log", ".hoodie"])
-@pytest.mark.parametrize("source", [".", "table", "table/year=2026"])
+@pytest.mark.parametrize(
+    "log_name",
+    ["_delta_log/0.json", ".hoodie/a", "metadata/v1.gz.metadata.json", "manifest/manifest-list-0"],
+)
+@pytest.mark.parametrize(
+    "source", [".", "table", "table/data", "table/data/year=2026", "table/data/year=2026/a.parquet"]
+)
 def test_table_with_a_transaction_log_is_refused(tmp_path, log_name, source):
-    for name in (log_name, "year=2026"):
-        (tmp_path / "table" / name).mkdir(parents=True)
-    (tmp_path / "table/year=2026/stale.parquet").write_bytes(encode_parquet(["a"]))
-    with pytest.raises(ConfigurationError, match="Delta or Hudi"):
+    for name in (log_name, "data/year=2026/a.parquet"):
+        (path := tmp_path / "table" / name).parent.mkdir(parents=True)
+        path.write_bytes(encode_parquet(["a"]))
+    with pytest.raises(ConfigurationError, match="export the table's current rows"):
         run_unanswered(tmp_path, source, None, "--ignore-other-columns")
+
+
+def test_copied_data_file_of_an_iceberg_table_is_refused(tmp_path):
+    table = pyarrow.table({"text": ["a"]}, metadata={"iceberg.schema": "{}"})
+    pyarrow.parquet.write_table(table, tmp_path / "a.parquet")
+    assert "Iceberg" in run_unanswered(tmp_path, "a.parquet", None)["error"]
 
 
 @pytest.mark.parametrize("command", ["status", "erase", "prepare"])
@@ -79,7 +91,7 @@ def test_lists_of_an_empty_export_replace_no_column_roles(tmp_path):
     lists = {"links": ["self"], "warnings": ["w"]}
     for export, options in (
         ({"data": [build_row(1, changed=1)]}, roles),
-        ({"data": []} | lists, []),
+        ({"data": []} | lists, ["--replace-answers"]),
         ({"data": [build_row(2, changed=1)]} | lists, []),
         (
             {

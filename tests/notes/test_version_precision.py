@@ -24,18 +24,21 @@ def prepare_note(tmp_path, version, status, *options, text="a", note_id=1, patie
     rows = [(patient_id, note_id, text, status, version), (2, 2, "z", "final", "")]
     header = ("mrn", "note_id", "text", "state", "changed")
     options = ["--status-column=state", "--version-column=changed", *options]
+    options += [] if note_id else ["--note-id-column="]
     return prepare_rows(tmp_path, *rows, header=header, options=options)["error"] or ""
 
 
 @pytest.mark.parametrize("note_id", [1, ""])
 @pytest.mark.parametrize(("version", "options"), COARSE_TIMES)
 def test_retraction_with_a_coarser_time_asks(tmp_path, version, options, note_id):
-    assert not prepare_note(tmp_path, TIME, "final", note_id=note_id)
+    assert not prepare_note(tmp_path, TIME, "final", *options, note_id=note_id)
     arguments = [tmp_path, version, RETRACTED, *options]
     assert "--deleted-notes" in prepare_note(*arguments, note_id=note_id)
     assert not prepare_note(*arguments, "--deleted-notes=keep", note_id=note_id)
     assert read_all_notes(tmp_path) == ["a", "z"]
-    assert not prepare_note(*arguments, "--deleted-notes=erase", note_id=note_id)
+    assert not prepare_note(
+        *arguments, "--deleted-notes=erase", "--replace-answers", note_id=note_id
+    )
     assert not prepare_note(tmp_path, TIME, "final", note_id=note_id)
     assert read_all_notes(tmp_path) == ["z"]
     assert not prepare_note(*arguments, note_id=note_id)
@@ -54,17 +57,19 @@ def test_version_within_the_time_of_a_retraction_asks(tmp_path, answer, expected
 def test_amendment_with_a_coarser_time_asks(tmp_path):
     assert not prepare_note(tmp_path, TIME, "final")
     assert not prepare_note(tmp_path, DATE, "final")
-    assert "--ignore-versions" in prepare_note(tmp_path, DATE, "final", text="b")
-    for option, expected in (("--skip-bad-rows", "a"), ("--ignore-versions", "b")):
-        assert not prepare_note(tmp_path, DATE, "final", option, text="b")
+    assert "--conflicts" in prepare_note(tmp_path, DATE, "final", text="b")
+    for option, expected in (("--conflicts=keep-stored", "a"), ("--conflicts=use-new", "b")):
+        assert not prepare_note(tmp_path, DATE, "final", option, "--replace-answers", text="b")
         assert read_all_notes(tmp_path) == [expected, "z"]
 
 
 def test_move_with_a_coarser_time_asks(tmp_path):
     assert not prepare_note(tmp_path, TIME, "final")
     assert not prepare_note(tmp_path, TIME, "final", text="b", note_id=3)
-    assert "--ignore-versions" in prepare_note(tmp_path, DATE, "final", patient_id=2)
-    assert not prepare_note(tmp_path, DATE, "final", "--ignore-versions", patient_id=2)
+    assert "--conflicts" in prepare_note(tmp_path, DATE, "final", patient_id=2)
+    assert not prepare_note(
+        tmp_path, DATE, "final", "--conflicts=use-new", "--moved-notes=other-patient", patient_id=2
+    )
     run_remove(tmp_path, "--patient=2")
     assert read_all_notes(tmp_path) == ["b"]
 
@@ -77,8 +82,9 @@ def test_new_text_with_a_coarser_time_than_its_retraction_asks_once(tmp_path, an
         assert not prepare_note(tmp_path, DATE, "final", *options, text="b")
         assert not prepare_note(tmp_path, TIME, RETRACTED)
         assert read_all_notes(tmp_path) == expected
-    assert not prepare_note(tmp_path, f"{DATE} 11:00", RETRACTED)
-    assert not prepare_note(tmp_path, DATE, "final", text="b")
+    assert bool(prepare_note(tmp_path, f"{DATE} 11:00", RETRACTED)) == (answer == "keep")
+    for version, status in ((f"{DATE} 11:00", RETRACTED), (DATE, "final")):
+        assert not prepare_note(tmp_path, version, status, "--deleted-notes=erase", text="b")
     assert read_all_notes(tmp_path) == ["z"]
 
 
@@ -92,26 +98,30 @@ def test_coarse_correction_with_another_patients_retracted_text_asks(tmp_path):
     assert read_all_notes(tmp_path) == ["b", "z"]
 
 
-@pytest.mark.xfail(strict=True, reason="--ignore-versions does not apply to stored retractions")
 def test_remedy_for_a_wrong_hour_format_corrects_a_retraction(tmp_path):
     prepare_note(tmp_path, "5 12:30 AM", RETRACTED, "--version-format=%d %H:%M AM")
-    options = ["--version-format=%d %I:%M %p", "--replace-answers", "--ignore-versions"]
-    prepare_note(tmp_path, "5 9:00 AM", "final", *options, text="b")
+    options = ["--version-format=%d %I:%M %p", "--replace-answers"]
+    arguments = [tmp_path, "5 9:00 AM", "final", *options]
+    assert "--deleted-notes" in prepare_note(*arguments, text="b")
+    assert not prepare_note(*arguments, "--deleted-notes=keep", text="b")
     assert read_all_notes(tmp_path) == ["b", "z"]
 
 
 def test_remedy_for_a_wrong_hour_format_corrects_stored_times(tmp_path):
     assert not prepare_note(tmp_path, "5 12:30 AM", "final", "--version-format=%d %H:%M AM")
     arguments = [tmp_path, "5 12:30 AM", "final", "--replace-answers"]
-    assert "--ignore-versions" in prepare_note(*arguments, "--version-format=%d %H:%M %p")
-    assert not prepare_note(*arguments, "--version-format=%d %I:%M %p", "--ignore-versions")
+    assert "with %I" in prepare_note(*arguments, "--version-format=%d %H:%M %p")
+    assert not prepare_note(*arguments, "--version-format=%d %I:%M %p")
     assert not prepare_note(tmp_path, "5 9:00 AM", RETRACTED)
     assert read_all_notes(tmp_path) == ["z"]
 
 
-def test_ignored_version_number_is_not_compared_with_the_time_of_a_retraction(tmp_path):
+def test_version_number_is_not_compared_with_the_time_of_a_retraction(tmp_path):
     assert not prepare_note(tmp_path, 3, "final")
-    assert not prepare_note(tmp_path, DATE, RETRACTED, "--ignore-versions")
+    assert "--version-format" in prepare_note(tmp_path, DATE, RETRACTED)
+    assert not prepare_note(
+        tmp_path, DATE, RETRACTED, "--version-format=%Y-%m-%d", "--deleted-notes=erase"
+    )
     assert read_all_notes(tmp_path) == ["z"]
 
 
@@ -138,10 +148,10 @@ def test_joined_amendment_with_a_coarser_time_asks(tmp_path):
     options = ["--line-column=line", "--version-column=changed"]
     assert not prepare_rows(tmp_path, (1, 1, 1, "a", TIME), header=header, options=options)["error"]
     report = prepare_rows(tmp_path, (1, 1, 1, "b", DATE), header=header)
-    assert "--ignore-versions" in (report["error"] or "")
+    assert "--conflicts" in (report["error"] or "")
 
 
-@pytest.mark.xfail(strict=True, reason="a note's version is stored without its precision")
 def test_version_within_the_time_of_a_stored_note_asks(tmp_path):
     prepare_note(tmp_path, DATE, "final", text="b")
-    assert prepare_note(tmp_path, TIME, "final")
+    assert "--conflicts" in prepare_note(tmp_path, TIME, "final")
+    assert read_all_notes(tmp_path) == ["b", "z"]

@@ -9,11 +9,12 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from parallax_walk.notes.changes import NO_VERSION, Action, encode_time_version
+from parallax_walk.notes.changes import FINAL_VERSION, NO_VERSION, Action, encode_time_version
 from parallax_walk.notes.readers.fhir.patients import (
     UNIDENTIFIED_REASON,
     find_patient_id,
     get_subject_form,
+    list_old_numbers,
     resolve_reference,
 )
 from parallax_walk.notes.readers.fhir.resources import (
@@ -280,7 +281,8 @@ class FhirReader:
         self._contract.columns.setdefault("patient", "subject")
         check_server(position, document.subject.reference, self._source)
         patient = resolve_reference(document.subject, system, context.patients, document.contained)
-        if patient.link and (document.subject.reference or "").startswith("#"):
+        is_contained = (document.subject.reference or "").startswith("#")
+        if is_contained and (patient.link or list_old_numbers(patient, system)):
             yield self._read_patient(position, patient, context)
         row.patient_id = find_patient_id(patient, system)
         reason = None if row.patient_id else UNIDENTIFIED_REASON
@@ -299,7 +301,7 @@ class FhirReader:
 
     def _read_replacements(self, row: SourceNote, document: DocumentReference) -> Iterator[FhirRow]:
         # Only a revocation ends a replacement, so a later version of the target is a conflict.
-        interval = (row.interval[0], row.interval[1] and _LAST_TIME)
+        interval = (row.interval[0], _LAST_TIME) if row.interval[0] else (FINAL_VERSION,) * 2
         for target in (item.target for item in document.relates_to if item.is_replacement):
             url, identifier = target.reference or "", target.identifier
             # A document without an id is stored under its identifier.

@@ -116,9 +116,7 @@ class FhirStage:
         source, system = self._source, self._source.contract.patient_system
 
         def create_link(reference: str | None, number: str, *same_numbers: str) -> Link:
-            key = (
-                reference and f"{source.contract.key_prefix}/Patient/{_get_resource_id(reference)}"
-            )
+            key = reference and f"{source.name}/Patient/{_get_resource_id(reference)}"
             return Link(source.name, key, number, same_numbers, *interval, "", position)
 
         if links and patient.id:
