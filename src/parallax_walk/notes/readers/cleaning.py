@@ -124,9 +124,9 @@ def detect_markup(text: str) -> str | None:
                 return name
     if "<" in text and _HTML_TAG.search(text):
         return "HTML"
-    if _XML_START.match(text) and _XML_END.search(text):
+    if text[0] == "<" and _XML_START.match(text) and _XML_END.search(text):
         return "XML"
-    match = _BASE64.fullmatch(text)
+    match = None if " " in text else _BASE64.fullmatch(text)
     return "base64" if match and _is_base64(match[1].replace("\n", "")) else None
 
 

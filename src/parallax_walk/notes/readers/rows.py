@@ -14,6 +14,7 @@ from parallax_walk.notes.note import Note
 # The least and the greatest version that a row may have.
 Interval = tuple[bytes, bytes]
 NO_INTERVAL = (NO_VERSION, NO_VERSION)
+_DELETIONS = frozenset((Action.DELETE, Action.RESTRICT))
 BLOCK_CHARACTERS = 64 * 1024
 MAX_NOTE_CHARACTERS = 32 * 1024 * 1024
 # What databases write for a missing value. In a label or a line of a note, "None" is text.
@@ -59,9 +60,6 @@ class SourceNote(msgspec.Struct, gc=False):
         return self.action in _DELETIONS
 
 
-_DELETIONS = (Action.DELETE, Action.RESTRICT)
-
-
 class BadRow(NamedTuple):
     """An uncertain row suggests that the file is misread, so it fails the import by default."""
 
@@ -102,7 +100,9 @@ def _read_line_blocks(text_stream: IO[str]) -> Iterator[list[str]]:
         block += text_stream.readline(MAX_NOTE_CHARACTERS + 1)
         # Concatenated files have a byte-order mark at the start of each part.
         block = block.removeprefix("\ufeff").replace("\n\ufeff", "\n")
-        lines = io.StringIO(block).readlines()
+        # `splitlines` would also split at form feeds and U+2028, and takes longer.
+        *lines, last_line = block.split("\n")
+        lines = [f"{line}\n" for line in lines] + [last_line] * bool(last_line)
         line_count += len(lines)
         if lines and len(lines[-1]) > MAX_NOTE_CHARACTERS:
             raise SourceFileError(

@@ -100,17 +100,19 @@ def _read_cells(
 
 
 def _read_interval(position: str, value: object, source: Source) -> Interval:
-    text = (value.decode() if isinstance(value, bytes) else _format_value(value)).strip()
-    if is_missing(text):
+    if not isinstance(value, str):
+        value = value.decode() if isinstance(value, bytes) else _format_value(value)
+    if is_missing(text := value.strip()):
         return NO_INTERVAL
     interval = parse_version(text, source.contract.version_format)
-    if not source.match_property("version", "time" if interval[0][:1] == TIME_TYPE else "number"):
+    is_time = interval[0][:1] == TIME_TYPE
+    if not source.match_property("version", "time" if is_time else "number"):
         raise SourceFileError(
             "some versions of this source are times and others numbers; pass the numbers' format, "
             "as in --version-format %Y%m%d, with --replace-answers if the source has stored notes",
             position,
         )
-    match = None if source.contract.version_format else COMPACT_TIME.fullmatch(text)
+    match = None if is_time or source.contract.version_format else COMPACT_TIME.fullmatch(text)
     if match and not source.match_property("version digits", str(len(match[1]))):
         raise SourceFileError(
             "the versions of this source may be times of different precision; export each as "

@@ -11,7 +11,7 @@ from parallax_walk.notes.readers.rows import Interval
 
 DECIMAL_FORMAT, DOTTED_FORMAT = "decimal", "dotted"
 MAX_SEQUENCE_NUMBER = 2**63
-_EPOCH, _MICROSECOND = datetime(1970, 1, 1, tzinfo=UTC), timedelta(microseconds=1)
+_EPOCH, _NAIVE_EPOCH = datetime(1970, 1, 1, tzinfo=UTC), datetime(1970, 1, 1)
 _NUMBER = re.compile(r"[0-9]{1,20}(\.[0-9]{1,20})?")
 _DOTTED_NUMBER = re.compile(r"[0-9]{1,20}(\.[0-9]{1,20}){0,9}")
 # As a decimal, 1.10 precedes 1.9. A longer integer part is a time in days or seconds.
@@ -47,7 +47,7 @@ def parse_version(text: str, version_format: str | None = None) -> Interval:
         resolution_us = min(_RESOLUTIONS_US.get(name, _DAY_US) for name in names)
         return encode_interval(*_get_bounds(text, time, resolution_us))
     is_dotted = version_format == DOTTED_FORMAT
-    if not (_DOTTED_NUMBER if is_dotted else _NUMBER).fullmatch(text):
+    if "-" in text or not (_DOTTED_NUMBER if is_dotted else _NUMBER).fullmatch(text):
         return encode_interval(*parse_iso_time(text))
     if version_format and _NUMBER.fullmatch(_EPOCH.strftime(version_format)):
         raise ValueError("the digits do not match version_format")
@@ -71,7 +71,8 @@ def encode_interval(first_us: int, last_us: int) -> Interval:
 
 
 def _get_bounds(text: str, time: datetime, resolution_us: int) -> tuple[int, int]:
-    first_us = ((time if time.tzinfo else time.replace(tzinfo=UTC)) - _EPOCH) // _MICROSECOND
+    delta = time - (_EPOCH if time.tzinfo else _NAIVE_EPOCH)
+    first_us = delta.days * _DAY_US + delta.seconds * 10**6 + delta.microseconds
     if resolution_us == _RESOLUTIONS_US["f"] and (first_us % 1000 or _MICROSECONDS.search(text)):
         return first_us, first_us
     return first_us, first_us + resolution_us - 1

@@ -13,7 +13,7 @@ _DEFAULT_PORT = re.compile(r":(?:80|443)(?=/|$)")
 
 def check_server(position: str, url: str | None, source: Source) -> None:
     """Raise SourceFileError unless the contract has, or may take, the server of `url`."""
-    if not (url and (match := _RESOURCE_URL.fullmatch(url))) or source.options.is_removal:
+    if source.options.is_removal or not (match := _match_url(url)):
         return
     # Patients may have a server of their own.
     key, base, properties = f"{match[3]} server", _get_base(match), source.contract.properties
@@ -30,11 +30,15 @@ def check_server(position: str, url: str | None, source: Source) -> None:
 
 def is_own_url(url: str | None, source: Source) -> bool:
     """Whether `url` is relative, or names a server that the contract has."""
-    if not (url and (match := _RESOURCE_URL.fullmatch(url))):
+    if not (match := _match_url(url)):
         return True
     return _get_base(match) in source.contract.properties.values() or _is_alias(
         _get_base(match), source
     )
+
+
+def _match_url(url: str | None) -> re.Match[str] | None:
+    return _RESOURCE_URL.fullmatch(url) if url and "://" in url else None
 
 
 def _get_base(match: re.Match[str]) -> str:
