@@ -32,7 +32,7 @@ _TABLES = (
 )
 HEAD_COLUMNS = "key, patient, text_digest, action, min_version, max_version, source_id"
 # A full export repeats most notes, and their texts need no temporary space.
-_INSERT_TEXT = """INSERT INTO staged_texts SELECT ?, ?
+_INSERT_NEW_TEXT = """INSERT INTO staged_texts SELECT ?, ?
 WHERE NOT EXISTS (SELECT 1 FROM notes WHERE id_digest = ? AND +text_digest = ?)"""
 _INSERT_PATIENT = f"""
 INSERT INTO units (digest, is_patient, has_split, is_held_out) SELECT ?1, 1, 0, CASE
@@ -159,7 +159,11 @@ class Stage:
         for row, value in zip(rows, values, strict=True):
             row.append(value)
         self.tables.writer.execute_many(f"INSERT INTO staged VALUES (?{', ?' * 11})", rows)
-        self.tables.writer.execute_many(_INSERT_TEXT, texts)
+        if self.tables.last_note_id:
+            self.tables.writer.execute_many(_INSERT_NEW_TEXT, texts)
+        else:
+            query = "INSERT INTO staged_texts VALUES (?, ?)"
+            self.tables.writer.execute_many(query, [text[:2] for text in texts])
 
     def _add_patient(self, patient_id: str) -> bytes:
         digest = self.tables.key.digest_patient_id(patient_id)
