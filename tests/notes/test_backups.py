@@ -96,7 +96,9 @@ def test_list_beside_the_notes_holds_after_a_restore(tmp_path, reader):
     copy_backup_files(tmp_path / "backup", volume / "out")
     (site / "link").symlink_to(volume / "out")
     if reader == "command":
-        run_data_command("erase", volume / "out", "--config", site / "node.toml")
+        assert not run_data_command("erase", volume / "out", "--config", site / "node.toml")[
+            "error"
+        ]
     else:
         open_site_notes(site, volume / "out" if reader == "node" else "link")
     # `read_all_notes` would itself apply the list beside the notes.

@@ -39,7 +39,8 @@ class Conflict(Enum):
     )
     WITH_STORED = (
         "a stored note has another text or patient, and no version shows that this row is later. "
-        "It may be from an older export; pass --conflicts keep-stored or --conflicts use-new"
+        "It may be from an older export; pass --conflicts keep-stored or --conflicts use-new. "
+        "Versions such as 1.9 and 1.10 need --version-format dotted or decimal"
     )
     WITH_DELETION = (
         "no version shows whether a note was deleted before or after this change; pass "

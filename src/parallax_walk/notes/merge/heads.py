@@ -126,11 +126,16 @@ class HeadMerger:
             self._conflicts.add_conflict(heads, max(new_ids, default=rows[-1].row_id))
             return
         self._add_pairs(changes, row_ids)
-        for loser in (candidates - heads).intersection(changes.incoming):
+        for loser in candidates - heads:
             if loser.action == Action.UNREADABLE:
                 self._mark_row("unreadable_rows", row_ids[loser])
                 continue
-            for winner in heads:
+            # A stored text without a version may become current again.
+            is_final = loser in changes.incoming or loser.max_version not in (
+                NO_VERSION,
+                UNKNOWN_VERSION,
+            )
+            for winner in heads if is_final else ():
                 values = (key, rule.digest_resolution(loser, winner))
                 self._tables.execute("INSERT OR IGNORE INTO resolutions VALUES (?, ?)", values)
         if new_heads := heads.difference(changes.stored):

@@ -34,6 +34,7 @@ def delete_absent_notes(tables: NoteTables, source_ids: Set[int]) -> int:
                 max_version=get_next_version(latest.max_version or UNKNOWN_VERSION),
             )
             heads = {deletion}
+            tables.execute("DELETE FROM resolutions WHERE key = ?", (key,))
             for note in tables.drain_notes("id_digest = ?", key):
                 tables.retire_note(note)
         write_heads(tables, key, heads, stored - heads)

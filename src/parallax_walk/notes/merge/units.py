@@ -3,7 +3,7 @@
 from parallax_walk.notes.digests import KEY_BYTES
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION
 from parallax_walk.notes.store.tables import IS_UNIDENTIFIED_TEXT, NoteTables, Unit
-from parallax_walk.notes.withdrawals.entries import Kind, Withdrawals
+from parallax_walk.notes.withdrawals.entries import SPLIT_KINDS, Kind, Withdrawals
 
 _SELECT_MISPLACED_NOTES = """
 SELECT note_id, coalesce(successor_id, units.unit_id) AS target_id
@@ -34,17 +34,18 @@ def regroup_units(withdrawals: Withdrawals, groups: list[list[bytes]]) -> int:
     changed_units: list[Unit] = []
     for group in (*groups, *(row for row in merged if row[0] not in grouped)):
         units = list(filter(None, (tables.find_unit("digest = ?", number) for number in group)))
-        if not units:
+        if not units or any(all(u.survivor_id == unit.unit_id for u in units) for unit in units):
             continue
-        survivor = max(units, key=_rank_unit)
-        if all(unit.survivor_id == survivor.unit_id for unit in units):
-            continue
+        survivor = max(units, key=lambda unit: _rank_unit(withdrawals, unit))
+        has_both_splits = len({unit.is_held_out for unit in units if unit.note_count}) > 1
         changed_units += units
         for unit in units:
             query = "UPDATE units SET successor_id = nullif(?, unit_id) WHERE unit_id = ?"
             tables.execute(query, (survivor.unit_id, unit.unit_id))
             merged_count += unit.successor_id is None and unit != survivor
-            if unit.is_held_out != survivor.is_held_out and not unit.has_split:
+            if has_both_splits:
+                withdrawals.record_note_splits(unit.unit_id)
+            if has_both_splits or unit.is_held_out != survivor.is_held_out:
                 withdrawals.record_split(unit.digest, survivor.is_held_out)
     for unit_id in sorted({unit.survivor_id for unit in changed_units}):
         for note_id, target_id in tables.execute(_SELECT_MISPLACED_NOTES, (unit_id,)).fetchall():
@@ -70,6 +71,7 @@ def retract_linked_copies(tables: NoteTables, unit_id: int) -> int:
     return tables.deleted_count - deleted_count
 
 
-def _rank_unit(unit: Unit) -> tuple[int, ...]:
-    """The greatest keeps its split, which withholds the fewest notes."""
-    return unit.has_split, unit.successor_id is None, unit.note_count, -unit.unit_id
+def _rank_unit(withdrawals: Withdrawals, unit: Unit) -> tuple[int, ...]:
+    """The greatest keeps its split: as the site's list says, or so that few notes are withheld."""
+    keeps_split = not withdrawals.is_withdrawn((SPLIT_KINDS[1 - unit.is_held_out], unit.digest))
+    return unit.successor_id is None, keeps_split, unit.has_split, unit.note_count, -unit.unit_id

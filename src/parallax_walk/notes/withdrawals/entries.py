@@ -24,6 +24,9 @@ class Kind(StrEnum):
     # A patient whose split is that of a linked number or of their notes.
     TRAINING_PATIENT = "training_patient"
     HELD_OUT_PATIENT = "held_out_patient"
+    # The identifier, or else the text, of a note whose patient has notes in both splits.
+    TRAINING_NOTE = "training_note"
+    HELD_OUT_NOTE = "held_out_note"
     # A withdrawn note's identifier, then the patient who had it.
     NOTE_OWNER = "note_owner"
     # The answer about two record numbers, and whether it prevails over a source's link.
@@ -37,6 +40,7 @@ class Kind(StrEnum):
 
 Entry = tuple[str, bytes]
 SPLIT_KINDS = (Kind.TRAINING_PATIENT, Kind.HELD_OUT_PATIENT)
+_NOTE_SPLIT_KINDS = (Kind.TRAINING_NOTE, Kind.HELD_OUT_NOTE)
 
 
 def format_entry_test(kind: str, expression: str) -> str:
@@ -80,11 +84,20 @@ class Withdrawals:
         self.record_entries([entry], is_same_patient)
 
     def record_split(self, patient: bytes, is_held_out: int) -> None:
-        """Call it for a patient who has no split yet, and gets another than that of their hash."""
-        query = "UPDATE units SET is_held_out = ? WHERE digest = ?"
+        """Call it for a patient whose new notes get another split than that of their hash."""
+        query = "UPDATE units SET is_held_out = ? WHERE digest = ? AND NOT has_split"
         self.tables.execute(query, (is_held_out, patient))
         self.record_entries([(SPLIT_KINDS[is_held_out], patient)])
         self.clear_entries([(SPLIT_KINDS[1 - is_held_out], patient)])
+
+    def record_note_splits(self, unit_id: int) -> None:
+        """A restored backup gets the link from the list before it imports these notes again."""
+        query = "SELECT * FROM notes WHERE unit_id = ? AND is_held_out IS NOT NULL"
+        for note in map(StoredNote._make, self.tables.execute(query, (unit_id,))):
+            value = note.id_digest or self._key.encrypt_hashes(
+                hash_text(self.tables.read_text(note))
+            )
+            self.record_entries([(_NOTE_SPLIT_KINDS[bool(note.is_held_out)], value)])
 
     def read_version_4_start_ms(self) -> int:
         read_integer = self.tables.writer.read_integer
@@ -129,6 +142,9 @@ class Withdrawals:
                 if unit := self.tables.find_unit("digest = ?", value[KEY_BYTES:]):
                     condition = "text_digest = ? AND unit_id = ?"
                     self.withdraw_notes(condition, digest, unit.survivor_id, id_kind=id_kind)
+            case Kind.TRAINING_NOTE | Kind.HELD_OUT_NOTE:
+                key = value if len(value) == DIGEST_BYTES else digest
+                self.tables.retain_split(key, kind == Kind.HELD_OUT_NOTE)
         if self.removed_count > removed_count:
             self.clear_entries([(Kind.UNMATCHED, value)])
 

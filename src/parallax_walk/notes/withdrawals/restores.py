@@ -12,10 +12,12 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
+from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.digests import KEY_FILE_NAME
 from parallax_walk.notes.store.database import NotesDatabase
 from parallax_walk.notes.store.writer import StoreWriter
+from parallax_walk.notes.withdrawals.site_files import find_local_lists, get_withdrawals_path
 from parallax_walk.notes.withdrawals.site_list import (
     get_copy_directory,
     get_key_path,
@@ -76,12 +78,22 @@ def _list_copy_paths(store: NotesDatabase, list_path: Path) -> list[Path]:
         directories.add(get_copy_directory())
     if recorded := store.read_setting(_DIRECTORY_SETTING):
         directories.add(Path(os.fsdecode(recorded)))
-    return [directory / _get_copy_name(store, list_path) for directory in sorted(directories)]
+    names = [_get_copy_name(store, path) for path in _find_list_paths(store, list_path)]
+    return [directory / name for directory in sorted(directories) for name in names]
+
+
+def _find_list_paths(store: NotesDatabase, list_path: Path) -> list[Path]:
+    """A command without --config may have used another list."""
+    default_path = get_withdrawals_path(NotesConfig(os.path.abspath(store.directory)))
+    paths = (list_path, default_path, *find_local_lists(store.directory))
+    return sorted({path.resolve() for path in paths})
 
 
 def _read_key_times(store: NotesDatabase, list_path: Path) -> set[int]:
     times = set()
-    lists = filter(os.path.exists, (list_path, *find_copies(store, list_path)))
+    lists = filter(
+        os.path.exists, (*_find_list_paths(store, list_path), *find_copies(store, list_path))
+    )
     for path in (store.directory / KEY_FILE_NAME, *map(get_key_path, lists)):
         with contextlib.suppress(OSError):
             times.add(path.stat().st_ctime_ns)
