@@ -16,8 +16,8 @@ import msgspec
 from parallax_walk.config.evaluation import MAX_TOTAL_TEXT_BYTES, validate_evaluation_texts
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import normalize_line_endings
-from parallax_walk.notes.formats.examples import read_example
 from parallax_walk.notes.note import encode_note
+from parallax_walk.notes.readers.examples import read_example
 
 # JSON escapes and indentation make a file several times as large as its texts.
 MAX_FILE_BYTES = 16 * MAX_TOTAL_TEXT_BYTES
