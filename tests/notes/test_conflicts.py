@@ -44,6 +44,11 @@ def test_no_answer_selects_one_of_two_new_texts(tmp_path):
     assert "--version-column" in report["error"] and read_all_notes(tmp_path) == ["a"]
 
 
+def test_constant_identifier_is_refused_without_comparing_all_rows(tmp_path):
+    rows = [(index, 1, f"text {index}") for index in range(30_000)]
+    assert "--note-id-column" in prepare_rows(tmp_path, *rows)["error"]
+
+
 def test_operator_undoes_the_link_of_a_source(tmp_path):
     store_rows(tmp_path, *TWO_PATIENTS, options=NO_HELD_OUT)
     prepare_resources(tmp_path, link := build_link("1", "replaced-by", "2"))

@@ -142,6 +142,13 @@ def test_link_confirms_an_earlier_merge(sites):
     assert run_remove(sites["changed_number"], "--patient=1")["removed_count"] == 3
 
 
+def test_link_holds_after_a_backup_of_the_release_is_restored(sites):
+    site = sites["misfiled"]
+    shutil.copytree(site / "out", site / "backup/out")
+    link_numbers(site, 1, 2)
+    assert run_data_command("erase", site / "backup/out")["training_unit_count"] == 1
+
+
 def test_repeated_fhir_link_confirms_an_earlier_merge(sites):
     import_file(sites["fhir"], "b.ndjson")
     assert run_remove(sites["fhir"], "--patient=M6")["removed_count"] == 2

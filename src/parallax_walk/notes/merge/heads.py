@@ -21,6 +21,8 @@ from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID, Source
 from parallax_walk.notes.store.tables import NoteTables
 
 _STAGED_COLUMNS = ", ".join(f"staged.{name}" for name in HEAD_COLUMNS.split(", "))
+# Comparing unordered changes takes quadratic time, and a column with more identifies no note.
+_MAX_TIE_COUNT = 16
 _FIRST, _REPEATED, _CONTESTED = range(3)
 _MERGE_SINGLE_CHANGES = (
     f"""CREATE TEMPORARY TABLE staged_keys AS SELECT staged.key, row_id, CASE
@@ -105,7 +107,12 @@ class HeadMerger:
             self._tables.execute(statement)
         source = f"staged_keys CROSS JOIN staged USING (key) WHERE state = {_CONTESTED}"
         for key, rows in itertools.groupby(self._stage.read_rows(source), lambda row: row.key):
-            self._merge_note(key, list(rows))
+            note_rows = list(rows)
+            tie_counts = Counter(change.max_version for change in {row.change for row in note_rows})
+            if tie_counts[max(tie_counts)] > _MAX_TIE_COUNT:
+                self._conflicts.add_conflict(Conflict.WITHIN_RUN, note_rows[0].row_id)
+            else:
+                self._merge_note(key, note_rows)
 
     def _merge_note(self, key: bytes, rows: list[Row]) -> None:
         stored, find_patient = read_heads(self._tables, key), self._patients.find_unit_root

@@ -86,7 +86,8 @@ def bound_deletion(change: Head, changes: Changes, import_version: bytes) -> Hea
 def merge_changes(changes: Changes) -> set[Head]:
     """Return the new heads. An unreadable change supersedes none."""
     candidates = {*changes.stored, *changes.incoming}
-    readable = {head for head in candidates if head.action != Action.UNREADABLE}
+    readable = [head for head in candidates if head.action != Action.UNREADABLE]
+    readable.sort(key=lambda head: head.min_version, reverse=True)
     heads = {
         head
         for head in candidates

@@ -60,9 +60,12 @@ def _deny_merge(withdrawals: Withdrawals, id_digest: bytes, patient: bytes) -> N
     unit = withdrawals.tables.find_unit("digest = ?", patient)
     merged_numbers = withdrawals.tables.list_numbers(unit.survivor_id) if unit else ()
     for owner in owners - {b"", patient, *merged_numbers}:
-        entry = (Kind.SAME_PATIENT, withdrawals.encode_pair(patient, owner))
-        if withdrawals.read_state(entry) is None:
-            withdrawals.record_entries([entry], is_withdrawn=False)
+        # It keeps the time of the move, so a later answer prevails over a converted backup.
+        withdrawals.tables.execute(
+            f"""INSERT OR IGNORE INTO withdrawal_entries SELECT ?, ?, 0, changed_ms
+            FROM withdrawal_entries WHERE kind = '{MISFILED_NOTE}' AND value = ?""",
+            (Kind.SAME_PATIENT, withdrawals.encode_pair(patient, owner), id_digest + patient),
+        )
 
 
 def _withdraw_unit(withdrawals: Withdrawals, unit: Unit | None) -> None:

@@ -85,7 +85,9 @@ def merge_lists(source_paths: Iterable[Path], target_path: Path, store: NotesDat
     """Copy the newer entries of each list in `source_paths` into the list at `target_path`."""
     for path in source_paths:
         if path.resolve() != target_path.resolve() and (rows := read_entries(path, store)):
-            write_entries(target_path, store, rows)
+            times = {row[:2]: row[3] for row in read_entries(target_path, store)}
+            if newer_rows := [row for row in rows if row[3] > times.get(row[:2], 0)]:
+                write_entries(target_path, store, newer_rows)
 
 
 def update_list(store: NotesDatabase, path: Path) -> None:
