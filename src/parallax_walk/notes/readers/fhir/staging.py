@@ -17,7 +17,7 @@ from parallax_walk.notes.readers.fhir.patients import (
 from parallax_walk.notes.readers.fhir.resources import Patient, PatientLink
 from parallax_walk.notes.readers.fhir.servers import is_own_url
 from parallax_walk.notes.readers.rows import NO_INTERVAL, BadRow, Interval, SourceNote
-from parallax_walk.notes.readers.sources import Source
+from parallax_walk.notes.readers.sources import Source, get_default_name
 
 MAX_MERGE_DEPTH = 16
 _OTHER_SERVER_REASON = (
@@ -53,6 +53,7 @@ class PendingNote(NamedTuple):
 
 class FhirStage:
     _source: Source
+    _key_prefix: str
 
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._connection = connection
@@ -70,7 +71,10 @@ class FhirStage:
             self._connection.execute("INSERT INTO patients VALUES (?, ?, ?)", (key, file, data))
 
     def resolve_rows(self, source: Source) -> Iterator[tuple[str, SourceNote | BadRow | Link]]:
-        self._source = source
+        self._source, prefix = source, source.contract.key_prefix
+        # Named sources may share a prefix, although their servers share no Patient ids.
+        is_named = source.name != get_default_name(source.contract.kind, prefix)
+        self._key_prefix = f"{prefix}/{source.name}" if is_named else prefix
         if not source.options.is_removal:
             for file, data in self._connection.execute("SELECT file, row FROM patients"):
                 yield from ((file, row) for row in self._read_links(pickle.loads(data)))
@@ -116,7 +120,7 @@ class FhirStage:
         source, system = self._source, self._source.contract.patient_system
 
         def create_link(reference: str | None, number: str, *same_numbers: str) -> Link:
-            key = reference and f"{source.name}/Patient/{_get_resource_id(reference)}"
+            key = reference and f"{self._key_prefix}/Patient/{_get_resource_id(reference)}"
             return Link(source.name, key, number, same_numbers, *interval, "", position)
 
         if links and patient.id:
