@@ -33,6 +33,10 @@ async def check_budget_after_restart(cluster, site_id, expected):
     assert detail in _check_privacy(config, load_site_manifest(config)).detail
 
 
+def count_restores(cluster):
+    return sum(event["event"] == "privacy_spending_restored" for event in cluster.events)
+
+
 async def lose_every_copy(cluster, site_id):
     """The other sites know at least the cost of the last committed update."""
     epsilon = await wait_for_charge(cluster, site_id)
@@ -42,9 +46,10 @@ async def lose_every_copy(cluster, site_id):
     for pattern in ("privacy-budget.sqlite", "run/budget.*"):
         [path] = cluster.get_site_directory(site_id).glob(pattern)
         path.unlink()
-    assert not any(event["event"] == "privacy_spending_restored" for event in cluster.events)
+    restore_count = count_restores(cluster)
     await cluster.start_node(site_id)
     assert await wait_for_charge(cluster, site_id) > epsilon
+    assert count_restores(cluster) > restore_count
     await cluster.terminate_node(site_id)
     shares = ("--training-percent", 80, "--held-out-percent", 10)
     run_command("site", "declare-budget", cluster.get_config_path(site_id), *shares)
@@ -77,6 +82,7 @@ def test_spent_budgets_pause_the_walk_and_survive_a_wipe(tmp_path):
             )
             epsilon = await wait_for_charge(cluster, "s003")
             await cluster.kill_node("s003")
+            assert not count_restores(cluster)
             cluster.wipe_state("s003")
             await cluster.start_node("s003")
             assert await wait_for_charge(cluster, "s003") > epsilon

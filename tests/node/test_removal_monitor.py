@@ -6,6 +6,7 @@ import time
 import pytest
 
 from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.node.removal_monitor import POLL_INTERVAL_S, RemovalMonitor
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.waiting import wait_until
@@ -58,7 +59,9 @@ def test_early_result_is_dropped_and_trained_again():
     ("has_removal", "starts_next_visit"), [(False, False), (True, False), (True, True)]
 )
 def test_discarded_result_is_not_proposed_again_after_a_removal(has_removal, starts_next_visit):
-    simulation, losses = ScriptedSimulation(8, lookahead_depth=16), []
+    # A site that waits for its reservation yields, and then has no update to discard.
+    privacy = PrivacySettings(enabled=False)
+    simulation, losses = ScriptedSimulation(8, lookahead_depth=16, privacy=privacy), []
     simulation.wait_for_saves(30)
     predecessor, site = get_newest_route(simulation)[1:3]
     trainer, is_removal_noticed = simulation.hosts[site].trainer, False

@@ -4,7 +4,7 @@ A copy can be on a network share that hangs, so the event loop touches no file.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from parallax_walk.errors import ParallaxError, StorageError, WorkerError
 from parallax_walk.migrations.spending import may_have_unrecorded_period
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest, ExchangeResult
 from parallax_walk.node.budget_lead import select_reservation
+from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.reservations import Reading, covers_costs
 from parallax_walk.storage.layout import (
@@ -37,9 +38,11 @@ _OUTDATED_FILE_MESSAGE = "the result was charged to an outdated privacy budget f
 _UNCONFIRMED_MESSAGE = "no majority of the members has witnessed this site's privacy reservation"
 _UNREAD_MESSAGE = (
     "the spent privacy budget is unknown: no neighbor has a complete copy of the privacy "
-    "reservations, so the site neither trains nor reports; start the absent members"
+    "reservations, so the site neither trains nor reports; start the absent members or, if every "
+    "site says this, run `parallax recover --force`"
 )
 
+ReleaseCallback = Callable[[ParallaxError | None], None]
 JobRunner = Callable[
     [Callable[[], ExchangeResult], Callable[[ExchangeResult | ParallaxError], None]], None
 ]
@@ -97,7 +100,8 @@ class BudgetBackup:
         self._reading: Reading | None = None
         self._has_requested = self._is_closed = False
         self._reading_deadline = math.inf
-        self._waiting_count = 0
+        self._awaited_splits: list[Sequence[Split]] = []
+        self._waiting_visit: tuple[int, Callable[[], None]] | None = None
         # The inputs of the last decision on a reservation.
         self._planned_key: object = None
         self._has_lost_state = self._replica.state.identity.has_lost_state
@@ -150,60 +154,79 @@ class BudgetBackup:
         if self._started_at is None:
             self._start_exchange()
 
-    def call_when_verified(self, callback: Callable[[], None]) -> None:
-        """Call `callback` once `is_verified` holds or there is a refusal."""
-        if self.get_refusal() or (self.is_verified and self._started_at is None):
-            callback()
-        elif self._started_at is not None:
-            # The worker must not meet a file that hangs.
-            self._running_callbacks.append(partial(self.call_when_verified, callback))
-        else:
-            self._queued_callbacks.append(partial(self.call_when_verified, callback))
+    def call_when_chargeable(self, data_position: int, callback: Callable[[], None]) -> None:
+        """Call `callback` once a visit at `data_position` may be charged, or there is a refusal.
+
+        This replaces an earlier callback that is still waiting.
+        """
+        self._waiting_visit = data_position, callback
+        self._start_waiting_visit()
 
     def request_write_test(self) -> None:
         """Call this after a worker's failure, which an unwritable file may have caused."""
         self._tests_writing = True
 
     def announce_spending(
-        self, restore_count: int, callback: Callable[[ParallaxError | None], None]
+        self, restore_count: int, callback: ReleaseCallback, splits: Sequence[Split] = SPLITS
     ) -> None:
         """A charged result may be sent once `callback` gets None, and must be dropped otherwise.
 
-        None means that a witnessed reservation covers all that the files have.
+        None means that a witnessed reservation covers all that the files have in `splits`.
         `restore_count` is the value from before the charge, whose check ignored any later restore.
         """
         deadline = self._context.get_time() + CONFIRMATION_TIMEOUT_S
+        self.request_exchange(
+            partial(self._check_release, restore_count, deadline, callback, splits)
+        )
 
-        def finish_announcement() -> None:
-            error: ParallaxError | None = None
-            if self.storage_error is not None:
-                error = StorageError(self.storage_error)
-            elif restore_count != self.restore_count:
-                error = WorkerError(_OUTDATED_FILE_MESSAGE)
-            elif refusal := self.get_refusal():
-                error = WorkerError(refusal)
-            elif not self._is_spending_reserved():
-                if self._context.get_time() <= deadline:
-                    self._set_waiting_count(self._waiting_count + 1)
-                    self._queued_callbacks.append(repeat_check)
-                    return
-                error = WorkerError(_UNCONFIRMED_MESSAGE)
-            callback(error)
+    def _check_release(
+        self,
+        restore_count: int,
+        deadline: float,
+        callback: ReleaseCallback,
+        splits: Sequence[Split],
+    ) -> None:
+        if self.storage_error is not None:
+            callback(StorageError(self.storage_error))
+        elif restore_count != self.restore_count:
+            callback(WorkerError(_OUTDATED_FILE_MESSAGE))
+        elif refusal := self.get_refusal():
+            callback(WorkerError(refusal))
+        elif self._is_spending_reserved(splits):
+            callback(None)
+        elif self._context.get_time() > deadline:
+            callback(WorkerError(_UNCONFIRMED_MESSAGE))
+        else:
+            self._record_wait(splits)
+            check_again = partial(self._check_release, restore_count, deadline, callback, splits)
+            self._queued_callbacks.append(check_again)
 
-        def repeat_check() -> None:
-            self._set_waiting_count(self._waiting_count - 1)
-            finish_announcement()
+    def _start_waiting_visit(self) -> None:
+        if self._waiting_visit is None:
+            return
+        (position, callback), result = self._waiting_visit, self._result
+        if not self.get_refusal():
+            # A running exchange may hang on a file, which the worker must not meet.
+            if result is None or result.forecast is None or self._started_at is not None:
+                return
+            # Otherwise a stall of the witness rounds would cost one dropped visit after another.
+            if result.data_position > position and not self._is_spending_reserved(["training"]):
+                self._record_wait(["training"])
+                return
+        self._waiting_visit = None
+        callback()
 
-        self.request_exchange(finish_announcement)
-
-    def _set_waiting_count(self, count: int) -> None:
-        self._waiting_count, self._reservations.is_result_waiting = count, count > 0
+    def _record_wait(self, splits: Sequence[Split]) -> None:
+        """This holds until the end of the next exchange, at which each wait is checked again."""
+        self._awaited_splits.append(splits)
+        self._reservations.is_result_waiting = True
         self._context.request_poll()
 
-    def _is_spending_reserved(self) -> bool:
+    def _is_spending_reserved(self, splits: Sequence[Split]) -> bool:
         if self._is_closed or self._result is None or self._result.forecast is None:
             return False
-        return self._reservations.permit.allows_release(self._result.forecast.spent.costs)
+        costs = self._result.forecast.spent.costs
+        return self._reservations.permit.allows_release({split: costs[split] for split in splits})
 
     def _record_lost_state(self) -> None:
         """The replica clears its flag when it rejoins, which can precede the next exchange."""
@@ -216,7 +239,9 @@ class BudgetBackup:
         if (reading, self._context.is_draining) != (self._reading, self._is_closed):
             self._reading, self._is_closed = reading, self._context.is_draining
             self.request_exchange()
-        elif self._waiting_count and self._started_at is None and self._is_spending_reserved():
+        elif self._started_at is None and any(
+            map(self._is_spending_reserved, self._awaited_splits)
+        ):
             self.request_exchange()
         self._renew_reservation()
 
@@ -236,13 +261,13 @@ class BudgetBackup:
             return
         reservations, entry = self._reservations, self._replica.latest.chain.entries[-1]
         own, stored = reservations.permit.newest, reservations.own_entry.reservation
-        key = forecast, entry.record.hash, own, self._waiting_count, self._is_closed
+        key = forecast, entry.record.hash, own, reservations.is_result_waiting, self._is_closed
         if key == self._planned_key:
             return
         self._planned_key = key
         required = requested = forecast.spent
         site, position = self._context.site, self._result.data_position
-        if not self._is_closed and site in self._context.topology.get_view().trainable:
+        if not self._is_closed and self._context.host.trainer.is_ready():
             required, requested = select_reservation(forecast, entry, site, position)
         if own is not None:
             is_unneeded = self._is_closed or not (
@@ -253,7 +278,7 @@ class BudgetBackup:
             )
         else:
             is_due = (
-                self._waiting_count > 0
+                reservations.is_result_waiting
                 or required.unused_share > 0
                 or stored is None
                 or stored.is_migrated
@@ -333,7 +358,9 @@ class BudgetBackup:
         self.storage_error = error
 
     def _invoke_callbacks(self) -> None:
+        self._reservations.is_result_waiting, self._awaited_splits = False, []
         callbacks, self._running_callbacks = self._running_callbacks, []
+        self._start_waiting_visit()
         for callback in callbacks:
             callback()
 

@@ -64,7 +64,9 @@ class PrivateVisit:
     def _defer_output(self, send_output: Callable[[], None]) -> None:
         is_first, self._pending_output = self._pending_output is None, send_output
         if is_first:
-            self._backup.announce_spending(self._restore_count, self._finish_announcement)
+            self._backup.announce_spending(
+                self._restore_count, self._finish_announcement, ["training"]
+            )
 
     def _finish_announcement(self, error: ParallaxError | None) -> None:
         self._is_announced, self._error = True, error
@@ -207,7 +209,7 @@ class WorkerTrainer:
                 )
 
         if settings.privacy.enabled:
-            self._backup.call_when_verified(start_private_visit)
+            self._backup.call_when_chargeable(data_position, start_private_visit)
         else:
             send_visit(callback, report_deltas)
 

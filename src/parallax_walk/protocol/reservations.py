@@ -41,11 +41,11 @@ def compute_bound(curve: CostCurve, order: int) -> float:
 
 
 def covers_costs(reserved: Costs, costs: Costs) -> bool:
-    """Return whether every bound in `reserved` holds for `costs`."""
+    """Return whether every bound in `reserved` holds for the splits in `costs`."""
     return all(
-        compute_bound(costs[split], order) <= bound
-        for split, curve in reserved.items()
-        for order, bound in curve.items()
+        compute_bound(curve, order) <= bound
+        for split, curve in costs.items()
+        for order, bound in reserved[split].items()
     )
 
 
@@ -95,10 +95,10 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
         """Return the later reservation, or the maximum of both if their order is unknown."""
         if other is None or other == self:
             return self
-        if self.position != other.position or (
+        if (self.step_offset, self.position) != (other.step_offset, other.position) or (
             self.run_id == other.run_id and 0 != self.serial != other.serial != 0
         ):
-            return max(self, other, key=lambda item: (item.position, item.serial))
+            return max(self, other, key=lambda item: (item.step_offset, item.position, item.serial))
         costs = {
             split: _compute_maximum(curve, other.costs[split])
             for split, curve in self.costs.items()

@@ -11,12 +11,11 @@ from parallax_walk.engine.reservations.collector import Collector
 from parallax_walk.engine.reservations.messages import BatchAnnouncement, ReservationRequest
 from parallax_walk.engine.reservations.stored_table import StoredTable
 from parallax_walk.engine.routing.neighbors import Neighbors
-from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.protocol.reservation_table import MAX_BATCH_COUNT, SiteEntry, select_batch_id
 from parallax_walk.protocol.reservations import Guarantee, Reading, ReleasePermit, Reservation
 
-# A request is repeated if no batch has it, or if a result waits and no record names that batch.
-BATCH_TIMEOUT_S, RECORD_TIMEOUT_S = 2.0, 4.0
+RETRY_INTERVAL_S = 2.0
 # Another site's result waits this long for the end of a turn, and then gets a record of its own.
 MAX_TURN_WAIT_S = 1.0
 
@@ -79,7 +78,9 @@ class Reservations:
     def is_record_due(self, parent: Record, turn_s: float) -> bool:
         """Return whether a holder, `turn_s` into its turn, should name a new batch at once."""
         lineage = self._context.announced_batch_ids
-        if parent.reservation_batch_id not in lineage[1:]:
+        # A growing chain of such records would keep the acceptors from noticing a stall.
+        is_awaiting_commit = parent.kind is Kind.MEMBERSHIP and parent != self._replica.anchor
+        if is_awaiting_commit or parent.reservation_batch_id not in lineage[1:]:
             return False
         is_urgent = self._urgent_batch_id in lineage[: lineage.index(parent.reservation_batch_id)]
         is_own = self.is_result_waiting and not self._is_request_in(parent.reservation_batch_id)
@@ -92,12 +93,8 @@ class Reservations:
             self._confirm_entries()
         for listener in self.poll_listeners:
             listener()
-        if self._request is not None and self._is_request_due():
-            view = self._context.topology.get_view()
-            if candidates := view.trainable or view.durable:
-                self._sent_at = self._context.get_time()
-                request = ReservationRequest(self._request, self.is_result_waiting)
-                self._context.network.send(min(candidates), request)
+        if self._request and self._context.get_time() - self._sent_at >= RETRY_INTERVAL_S:
+            self._send_request(self._request)
 
     def _set_request(self, entry: SiteEntry) -> None:
         self._request, self._sent_at = entry, -math.inf
@@ -107,13 +104,21 @@ class Reservations:
         lineage = self.stored.table.list_lineage(batch_id)
         return any(self._batched_entries.get(item) == self._request for item in lineage)
 
-    def _is_request_due(self) -> bool:
-        elapsed_s, tail = self._context.get_time() - self._sent_at, self._replica.latest.chain.tail
-        if elapsed_s < BATCH_TIMEOUT_S:
-            return False
-        if self._is_request_in(select_batch_id(tail, self._context.announced_batch_ids)):
-            return self.is_result_waiting and elapsed_s >= RECORD_TIMEOUT_S
-        return True
+    def _send_request(self, entry: SiteEntry) -> None:
+        """Repeat only the missing step, because each further batch would cost a record."""
+        context, tail = self._context, self._replica.latest.chain.tail
+        view, self._sent_at = context.topology.get_view(), context.get_time()
+        acceptors = {voter.site for voter in self._replica.anchor.child_acceptors}
+        if self._is_request_in(tail.reservation_batch_id):
+            return
+        if self._is_request_in(select_batch_id(tail, context.announced_batch_ids)):
+            if self.is_result_waiting:
+                self._collector.remind_holder()
+        elif self._replica.has_rejoined and (sites := acceptors & view.durable):
+            # The sites agree on the committee even while their views of the network differ.
+            context.network.send(min(sites), ReservationRequest(entry, self.is_result_waiting))
+        else:
+            self._sent_at = -math.inf
 
     def _confirm_entries(self) -> None:
         witnessed_id = self._replica.witnessed.anchor.reservation_batch_id

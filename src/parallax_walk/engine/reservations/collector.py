@@ -1,11 +1,13 @@
 """Grouping the sites' requests in batches. Any site can do it, and several at once are safe.
 
-A batch is announced only once a quorum of the acceptors has it on disk, because no table could be
+A batch is announced only once a majority of the acceptors has it on disk, because no table could be
 completed beyond a batch that a record names and no site has.
 """
 
 import math
 from functools import partial
+
+from msgspec.structs import replace
 
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.replica_view import ReplicaView
@@ -16,7 +18,6 @@ from parallax_walk.engine.reservations.messages import (
     ReservationRequest,
 )
 from parallax_walk.engine.reservations.stored_table import StoredTable
-from parallax_walk.protocol.records import get_quorum_size
 from parallax_walk.protocol.reservation_table import Batch
 
 # An announcement costs every member a frame, so a larger consortium has fewer of them.
@@ -33,7 +34,7 @@ class Collector:
         self._stored = stored
         self._requests: dict[int, ReservationRequest] = {}
         # The newest announcement from any site, and this site's next one.
-        self.announcement: BatchAnnouncement | None = None
+        self._announcement: BatchAnnouncement | None = None
         self._pending: BatchAnnouncement | None = None
         self._stored_sites: set[int] = set()
         self._sent_at = -math.inf
@@ -53,8 +54,15 @@ class Collector:
             ancestor_ids = self._list_ancestor_ids()
             if len(ancestor_ids) <= MAX_UNNAMED_BATCH_COUNT:
                 self._start_batch(ancestor_ids)
-            elif elapsed_s >= RETRY_INTERVAL_S and self._replica.latest.chain.tail.next_holder:
-                self._remind_holder(self._replica.latest.chain.tail.next_holder.site)
+            elif elapsed_s >= RETRY_INTERVAL_S:
+                self._sent_at = self._context.get_time()
+                self.remind_holder()
+
+    def remind_holder(self) -> None:
+        """Ask the holder to name the newest announced batch without waiting for its turn's end."""
+        holder = self._replica.latest.chain.tail.next_holder
+        if holder is not None and self._announcement is not None:
+            self._context.network.send(holder.site, replace(self._announcement, is_urgent=True))
 
     def _get_interval_s(self) -> float:
         member_count = len(self._context.topology.static_view.members)
@@ -80,16 +88,13 @@ class Collector:
     def _propose_batch(self, batch: Batch) -> None:
         self._sent_at = self._context.get_time()
         sites = {voter.site for voter in self._replica.anchor.child_acceptors}
-        self._context.network.multicast(sites - self._stored_sites, BatchProposal(batch))
-
-    def _remind_holder(self, site: int) -> None:
-        assert self.announcement is not None
-        self._sent_at, announcement = self._context.get_time(), self.announcement
-        message = BatchAnnouncement(announcement.batch, announcement.ancestor_ids, is_urgent=True)
-        self._context.network.send(site, message)
+        self._context.network.multicast(sites, BatchProposal(batch))
 
     def _receive_request(self, origin: int, request: ReservationRequest) -> None:
-        if origin in self._context.topology.static_view.members:
+        pending, site_id = self._pending, self._context.get_site_id(origin)
+        if pending is not None and pending.batch.entries.get(site_id) == request.entry:
+            self._pending = replace(pending, is_urgent=pending.is_urgent or request.is_urgent)
+        elif origin in self._context.topology.static_view.members:
             self._requests[origin] = request
             self._context.request_poll()
 
@@ -102,7 +107,7 @@ class Collector:
         if self._pending is None or message.batch_id != self._pending.batch.batch_id:
             return
         self._stored_sites.add(origin)
-        if len(self._stored_sites) >= get_quorum_size(len(self._replica.anchor.child_acceptors)):
+        if len(self._stored_sites) > len(self._replica.anchor.child_acceptors) // 2:
             announcement, self._pending = self._pending, None
             self.record_announcement(announcement)
             self._context.network.multicast(self._context.topology.get_view().members, announcement)
@@ -111,5 +116,5 @@ class Collector:
         batch = announcement.batch
         is_merged = self._stored.merge_batch(batch)
         if is_merged and batch.batch_id not in self._context.announced_batch_ids[1:]:
-            self.announcement = announcement
+            self._announcement = announcement
             self._context.announced_batch_ids = (batch.batch_id, *announcement.ancestor_ids)

@@ -28,7 +28,7 @@ class BatchStored(Message, frozen=True, tag=81):
 
 
 class BatchAnnouncement(Message, frozen=True, tag=82):
-    """A quorum of the acceptors has stored `batch`, so a record may name it."""
+    """A majority of the acceptors has stored `batch`, so a record may name it."""
 
     batch: Batch
     # The ancestors of `batch`, newest first, up to one that a record names.

@@ -22,6 +22,8 @@ from parallax_walk.storage.layout import ACCEPTOR_KEY, RESERVATIONS_KEY, get_res
 REQUEST_INTERVAL_S = 0.5
 # Beyond the required tables, those of the other running members are awaited for this long.
 MERGE_TIMEOUT_S = 10.0
+# A table that stays incomplete for this long is taken to lack a batch that no site has.
+GAP_TIMEOUT_S = 30.0
 ENTRY_HASH_SIZE = 8
 
 
@@ -34,7 +36,7 @@ class StoredTable:
         self._indexes: dict[str, int] = {}
         self._hashes: dict[str, bytes] = {}
         self._requested_at, self._merge_deadline = -math.inf, math.inf
-        self._request_count = 0
+        self._request_count, self._gap_deadline = 0, math.inf
         self._stored_state = context.host.disk.store.read_value(RESERVATIONS_KEY)
         self._load_table()
         context.network.subscribe(ProvisionalGuarantee, self._receive_guarantee)
@@ -50,6 +52,12 @@ class StoredTable:
             and record.step_offset == self.table.state.step_offset
             and self.table.check_completeness(record.reservation_batch_id)
         )
+
+    def explain_gap(self) -> str | None:
+        """Return why a recovery must start a new line of batches, or None."""
+        if self._context.get_time() < self._gap_deadline:
+            return None
+        return "No reachable site has all privacy reservations."
 
     def merge_batch(self, batch: Batch) -> bool:
         """Return False for a batch of another line."""
@@ -69,7 +77,12 @@ class StoredTable:
         self._follow_recovery()
         table, batch_id = self.table, self._replica.witnessed.anchor.reservation_batch_id
         lacks_tables = not table.state.has_earlier_entries and self._poll_earlier_entries()
-        if not table.check_completeness(batch_id):
+        is_complete = table.check_completeness(batch_id)
+        deadline = min(self._gap_deadline, self._context.get_time() + GAP_TIMEOUT_S)
+        self._gap_deadline = (
+            deadline if self._replica.has_rejoined and not is_complete else math.inf
+        )
+        if not is_complete:
             self._request_table(table.list_lineage(batch_id))
         elif lacks_tables:
             self._request_table([])

@@ -107,6 +107,7 @@ class SimulatedTrainer:
                 report_deltas(update, ready_count)
 
         def release_result(result: TrainedUpdate | ParallaxError) -> None:
+            self._private_visit = None
             if not isinstance(result, ParallaxError):
                 record_release()
             callback(result)
@@ -125,7 +126,7 @@ class SimulatedTrainer:
             run_passes(visit.finish_visit, visit.report_deltas)
 
         if settings.enabled:
-            host.budget_backup.call_when_verified(start_private_visit)
+            host.budget_backup.call_when_chargeable(data_position, start_private_visit)
         else:
             run_passes(callback, report_deltas)
 

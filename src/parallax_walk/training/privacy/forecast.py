@@ -19,7 +19,7 @@ MAX_UNUSED_SHARE = 0.01
 FORFEIT_LIMIT_SHARE, FORFEIT_LIMIT_SLOPE = 0.02, 0.03
 # A step is planned for its cost at the filter's order. At the other orders, it is assumed to cost
 # up to this multiple of what the last charges suggest.
-OTHER_ORDER_FACTOR, RECENT_CHARGE_COUNT = 1.5, 3
+OTHER_ORDER_FACTOR, RECENT_CHARGE_COUNT = 1.1, 3
 # A reservation exceeds the forecast by this factor, so that a slightly higher one still fits.
 RESERVATION_MARGIN = 1.02
 
