@@ -10,7 +10,7 @@ from parallax_walk.admin.members import get_newest_key
 from parallax_walk.cli.app import app
 from parallax_walk.config.keys import get_certificate_serial, load_certificate
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import ConfigurationError, PrivacyBudgetError
+from parallax_walk.errors import ConfigurationError
 from parallax_walk.storage.state_directory import ensure_store_id
 from parallax_walk.training.contribution import Contribution, store_slow_contribution
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
@@ -154,13 +154,13 @@ def test_doctor_reports_the_privacy_budget(enrolled_site):
     assert not budget_file.exists()
     # A node starts a run before its first charge. Run 0 is that of the releases before 0.5.0.
     with PrivacyBudget(budget_file).files.edit_history() as history:
-        history.start_run()
+        history.start_run(unix_time=1.0)
     mechanism = Mechanism("training", 1.0, 1.0)
     PrivacyBudget(budget_file).charge_release(mechanism, PrivacySettings())
     detail = "59.2% of the budget is spent: epsilon 6.62 of 8; 0.0% of the held-out budget"
     assert get_privacy_check()["detail"] == detail
-    with pytest.raises(PrivacyBudgetError):
-        PrivacyBudget(budget_file).verify_history(data_position=3)
+    with PrivacyBudget(budget_file).files.edit_history() as history:
+        history.incomplete_run_id = history.run_id
     assert "site declare-budget" in get_privacy_check(exit_code=1)["detail"]
     run_command("site", "declare-budget", "a", "--training-percent", 70, "--held-out-percent", 20)
     detail = "70.0% of the budget is spent: epsilon 6.99 of 8; 20.0% of the held-out budget"

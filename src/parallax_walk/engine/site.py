@@ -76,10 +76,10 @@ class SiteEngine:
         self.notices = notices = Notices(context, replica)
         self._fork_checks = ForkChecks(context, replica, neighbors)
         self._replacer = Replacer(context, replica, weights, calls, notices)
-        self.recovery_planner = RecoveryPlanner(
-            context, replica, self._surveys, self.publisher.archive
-        )
         self.reservations = reservations = Reservations(context, replica, neighbors)
+        self.recovery_planner = RecoveryPlanner(
+            context, replica, self._surveys, self.publisher.archive, reservations.stored
+        )
         self._link_state = link_state = LinkState(context, neighbors, replica.anchor.rank)
         self._gossip = Gossip(context, replica, neighbors, link_state, self.manifests)
         self._ledger_sync = LedgerSync(context, witnessed, neighbors, replica.report_fork)

@@ -107,6 +107,8 @@ class HolderRole:
             self._resign(turn, turn.failure)
         elif handoff := turn.create_handoff(replica.latest.chain):
             self._propose_child(turn, handoff)
+        elif self._reservations.is_result_waiting and self._is_commit_overdue(turn):
+            self._resign(turn, "commits are stalled")
         elif self._reservations.is_record_due(turn.parent, now - turn.received_at):
             self._name_reservation_batch(turn)
 

@@ -20,6 +20,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import AncestryRequest
+from parallax_walk.engine.reservations.stored_table import StoredTable
 from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.visits.record_builder import create_committee
 from parallax_walk.errors import ConfigurationError, ParallaxError
@@ -90,12 +91,18 @@ class RecoveryPlanner:
     """Asks every reachable site what it still has, once a majority has stopped voting."""
 
     def __init__(
-        self, context: Context, replica: Replica, surveys: Surveys, archive: Archive
+        self,
+        context: Context,
+        replica: Replica,
+        surveys: Surveys,
+        archive: Archive,
+        table: StoredTable,
     ) -> None:
         self._context = context
         self._replica = replica
         self._surveys = surveys
         self._archive = archive
+        self._table = table
         self._requests: list[_Request] = []
         # By generation and site, when the leases that the site granted before have expired.
         self._lease_expiry_times: dict[tuple[int, int], float] = {}
@@ -345,6 +352,7 @@ class RecoveryPlanner:
                 {site: reports[site] for site in site_inventories}, choices
             )
         loss = explain_loss(state, newest, weights, reports, context.member_list)
+        loss = loss or self._table.explain_gap()
         if manifest.conflicting_recoveries:
             loss = self._describe_discarded_history(reports)
         elif state.fork is not None:
