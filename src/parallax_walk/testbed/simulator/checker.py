@@ -1,5 +1,6 @@
 """An observer of every vote, commit, disk write, save and read, which checks P1 to P5."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from typing import Any
@@ -25,6 +26,7 @@ from parallax_walk.testbed.simulator.witnesses import WitnessChecker
 from parallax_walk.testbed.simulator.world import World
 from parallax_walk.walk.bounds import get_max_gap_updates
 
+MAX_REPEATED_VISIT_COUNT = 3
 _VOTE_DECODER = msgspec.msgpack.Decoder(tuple[str, bytes, Ballot])
 _STATE_DECODER = msgspec.msgpack.Decoder(AcceptorState)
 
@@ -71,6 +73,8 @@ class Checker:
         # The records that published the versions which readers have received.
         self.seen_publications: tuple[Record, ...] = ()
         self.max_gap_updates = 0
+        # By boot id and by the newest record at their start.
+        self._visit_counts: Counter[tuple[int, bytes]] = Counter()
         self._is_sweep = manifest.walk.policy == "sweep"
         self.plans: list[RecoveryPlan] = []
         self._rows: dict[tuple[bytes, Certificate | None], LedgerRow] = {}
@@ -100,6 +104,8 @@ class Checker:
                 for entry in state.acceptor.chain.entries:
                     key = host.boot_id, entry.record.hash, state.acceptor.accepted_ballot
                     self._names_before_damage.setdefault(key, set()).update(names)
+        elif event == "early_visit_started":
+            self._check_repeated_visit(host)
         elif event == "fork_detected":
             self._check_fork(host)
         elif event == "diff_rejected" and fields["cause"].startswith("slot"):
@@ -167,6 +173,13 @@ class Checker:
                 ViolationError(f"P4: the witnessed slot {slot} has a rival", *conflicts[-1])
             )
             self._forked_generations.add(record.generation)
+
+    def _check_repeated_visit(self, host: SimulatedHost) -> None:
+        """Each private visit spends budget, so a walk without progress must not repeat them."""
+        key = host.boot_id, host.engine.replica.latest.chain.tail.hash
+        self._visit_counts[key] += self._simulation.manifest.training.privacy.enabled
+        if self._visit_counts[key] > MAX_REPEATED_VISIT_COUNT:
+            raise ViolationError(f"site {host.site} spends budget on visits in a stalled walk")
 
     def _check_fork(self, host: SimulatedHost) -> None:
         fork = host.engine.replica.state.fork
