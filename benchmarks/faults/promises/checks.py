@@ -106,11 +106,11 @@ class Checks:
             signer_count = len({vote.site for vote in self._list_valid_votes(row)})
             has_quorum = signer_count >= get_quorum_size(row.record) or row.record.kind == "recover"
             self.check(has_quorum, "P1", f"slot {row.record.slot} lacks votes")
-        # A recovery record also commits the uncertified records just before it.
+        # A recovery or a replacement also commits the uncertified records just before it.
         is_adopted = False
         for record in self.records[:0:-1]:
             if record in certified_records:
-                is_adopted = record.kind == "recover"
+                is_adopted = record.kind == "recover" or record.is_replacement
             elif record.next_acceptors is not None:
                 self.check(is_adopted, "P1", f"closing slot {record.slot} has no certificate")
         self.counts["admitted_loss_count"] = self.counts["saved_count"] - len(self.saves)
@@ -162,7 +162,11 @@ class Checks:
             label, manifest = f"slot {record.slot}", self.manifests[record.manifest_serial]
             is_linked = record.parent_hash == blake3(parent.data).digest()
             self.check(is_linked, "P4", f"{label} does not name its parent")
-            self.check(record.acceptors == (parent.next_acceptors or parent.acceptors), "P1", label)
+            if record.configuration > parent.configuration:
+                has_signers = [site for site, _ in record.acceptors] == [record.configuration.site]
+            else:
+                has_signers = record.acceptors == (parent.next_acceptors or parent.acceptors)
+            self.check(has_signers and record.configuration >= parent.configuration, "P1", label)
             is_election = record.kind in ("regenerate", "recover")
             self.check(record.epoch - parent.epoch == is_election, "P1", f"epoch of {label}")
             if not is_election and parent.next_holder is not None:

@@ -202,10 +202,15 @@ class CheckedCluster(LocalCluster):
 
     async def declare_budgets(self) -> None:
         """Follow docs/privacy.md at each site that asks for a declaration after a recovery."""
+        poll_counts: dict[str, int] = {}
         while True:
             await asyncio.sleep(2)
             for site_id, status in (await self.fetch_statuses()).items():
-                if "the consortium was recovered since" in str(status):
+                # The members' tables are too few if the site still lacks them while all run.
+                is_complete = status["reachable_count"] == len(self.members)
+                lacks_tables = is_complete and "too few members have answered" in str(status)
+                poll_counts[site_id] = poll_counts.get(site_id, 0) + 1 if lacks_tables else 0
+                if "the consortium was recovered since" in str(status) or poll_counts[site_id] > 8:
                     await self._declare_budget(site_id)
 
     async def _declare_budget(self, site_id: str) -> None:
