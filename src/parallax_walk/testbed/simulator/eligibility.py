@@ -93,7 +93,12 @@ class Eligibility:
         )
 
     def _is_impaired(self, site: int) -> bool:
-        """Return whether a slow disk, a suspension or an outage may keep `site` off the route."""
+        """Return whether a slow disk, a suspension or its links may keep `site` off the route."""
+        if all(
+            any(end.bytes_per_s < end.declared_bytes_per_s for end in (endpoint, endpoint.peer))
+            for endpoint in self._simulation.links.endpoints[site].values()
+        ):
+            return True
         slow_until = self._hosts[site].disk_slow_until
         outage_ended_at = self._simulation.links.outage_ended_at.get(site, -math.inf)
         healthy_since = max(self._resumed_at.get(site, -math.inf), slow_until, outage_ended_at)

@@ -48,7 +48,7 @@ class Endpoint:
     def __init__(self, site: int, edge: Edge) -> None:
         self.site = site
         self.delay_s = max(edge.delay_s, MIN_DELAY_S)
-        self.bytes_per_s = edge.bytes_per_s
+        self.bytes_per_s = self.declared_bytes_per_s = edge.bytes_per_s
         self.connection_id: int | None = None
         # The process that this end is connected to, if `connection_id` is set.
         self.host: LinkedProcess | None = None

@@ -54,14 +54,16 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
             and not is_budget_spent(simulation, site)
         ]
 
-    progress = (start.step, loop.now)
+    progress, step_offset = (start.step, loop.now), start.step_offset
     while (unvisited := list_unvisited()) and not checker.is_exempt:
         if len(simulation.manifests) > 1:
             simulation.install_newest_manifest()
         loop.run_for(0.2)
         step = checker.history.witnessed.step
-        if any(map(checker.eligibility.has_penalty, unvisited)):
-            settled_at = loop.now + SETTLING_S
+        # After a lossy recovery, the sites need declarations or each other's reservations.
+        is_recovered = checker.history.witnessed.step_offset != step_offset
+        if is_recovered or any(map(checker.eligibility.has_penalty, unvisited)):
+            settled_at, step_offset = loop.now + SETTLING_S, checker.history.witnessed.step_offset
         if loop.now < settled_at:
             settled_step = step
         if step != progress[0]:
