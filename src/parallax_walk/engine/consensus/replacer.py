@@ -165,7 +165,8 @@ class Replacer:
         anchor = self._replica.anchor
         memberships = list_memberships(anchor, self._context.member_list)
         restored_sites = replacement.list_restored_acceptors(call)
-        is_final = call.reply.lost_sites and replacement.needs_every_member(anchor, memberships)
+        possible_sites = self._context.topology.get_view().members - call.reply.lost_sites
+        is_final = not has_replacement_quorum(memberships, possible_sites)
         is_quorum = len(restored_sites) >= get_quorum_size(len(anchor.child_acceptors))
         if (restored_sites and is_final) or (is_quorum and anchor.precedes_witnessing):
             self._notices.announce(PauseCause.NEEDS_RECOVERY, restored_sites)
