@@ -14,7 +14,7 @@ Clipping replaces a NaN gradient by 0, so a faulty GPU would have sent noise and
 | A hash of the logits | Every other kernel changes the last bits |
 | One tolerance per number format | Honest bfloat16 differences were 0.03 nats per token or less for the small random models, 0.06 for SmolLM2-135M and 1.0 for pythia-14m. A constant refuses honest sites of one model, or checks nothing for the others |
 | Only a finite gradient | Passes a backward pass that is 10% too small, and the bfloat16 faults below |
-| A tolerance measured for each model (chosen) | The authority multiplies the output of every layer by 1 + a uniform error, up to 2^-14 in float32 (2^-10 for the gradient) and 2^-8 otherwise. The tolerance is 4 times the largest mean absolute change in 3 draws |
+| A tolerance measured for each model (chosen) | The authority multiplies the output of every layer by 1 + a uniform error, up to 2^-14 in float32 and 2^-8 otherwise. The tolerance is 4 times the largest mean absolute change in 3 draws |
 
 The float32 error is about 1,000 times that format's rounding. The margin is for other summation orders, and
 for routers: an error that flips an expert at some site has then flipped many in the measurement. A factor of 3 left
@@ -28,21 +28,21 @@ sites instead would have stopped every existing consortium at the upgrade. The p
 
 `benchmarks.learning.probe_tolerances`, one run each, on one Xeon. Probes were pinned with transformers 5.27.1, AVX-512, AMX
 and fused attention. The comparisons changed the attention kernel, the instruction set (to AVX2), the release (to 5.0.0), or two of them.
-Shares are the largest that any path used. Those of float32 gradients compare only the attention kernels.
+Shares are the largest that any path used.
 
 | Model | Type | Log-probabilities: tolerance in nats, share | Gradient: relative tolerance, share |
 |---|---|---|---|
-| 17 small random architectures | float32 | 0.0004 to 0.06, 0.001 | 0.9% to 33% or none, under 0.001 |
-| | bfloat16 | 0.05 to 0.18, 0.35 | 5% to 39% or none, 0.22 |
-| distilgpt2 | float32 | 0.0065, 0.003 | 4.2%, 0.004 |
+| 17 small random architectures | float32 | 0.0004 to 0.06, 0.001 | 0.05% to 25%, 0.002 |
+| | bfloat16 | 0.05 to 0.18, 0.35 | 5% to 227%, 0.27 |
+| distilgpt2 | float32 | 0.0065, 0.003 | 0.26%, 0.06 |
 | | bfloat16 | 0.59, 0.18 | 29%, 0.18 |
-| SmolLM2-135M-Instruct | float32 | 0.0032, 0.002 | 5.0%, 0.001 |
+| SmolLM2-135M-Instruct | float32 | 0.0032, 0.002 | 0.31%, 0.015 |
 | | bfloat16 | 0.33, 0.18 | 31%, 0.16 |
-| pythia-14m | float32 | 0.022, 0.003 | None |
-| | bfloat16 | 2.2, 0.46 | None |
-| | nf4, pinned with 5.0.0 | 2.1, 0.36 | None |
+| pythia-14m | float32 | 0.022, 0.003 | 16%, 0.004 |
+| | bfloat16 | 2.2, 0.46 | 375%, 0.37 |
+| | nf4, pinned with 5.0.0 | 2.1, 0.36 | 585%, 0.21 |
 
-A gradient whose tolerance would exceed 25% in float32, or 100% otherwise, need only be finite and not zero.
+pythia-14m is so ill-conditioned that in 16 bits only its tokens and a finite gradient are really checked.
 **Nothing ran on a GPU,** because none was available. That includes whether bitsandbytes quantizes equally there.
 
 ## Faults
@@ -57,16 +57,6 @@ A gradient whose tolerance would exceed 25% in float32, or 100% otherwise, need 
 | A small Granite hybrid, transformers 5.0.0, suspected of wrong batches | Passes. Its batched and single completions agreed to 1e-6, so this configuration has no such fault |
 
 The inference worker at first checked no gradient. The two bfloat16 rows showed that it must.
-
-## Open: the packed gradient of pythia-14m
-
-With an error of 2^-14 for the gradient, `init` refused pythia-14m with `--target-module query_key_value`. Over 12 choices of
-targets and rank, its float32 paths differed by 15% to 63%, and 2^-10 still refused one choice. In that one, only packed notes with torch's
-fused CPU attention differed. Every other path, packed notes with unfused attention included, agreed to 0.02%.
-
-The model's attention scores reach 75,000, where float32 has steps of 0.008, so rounding in the fused backward pass is the likely cause. That is not
-proven. The step has used that kernel in earlier releases too, and the effect on learning is not measured. The probes now admit such a model, so
-the inaccuracy remains. Unfused attention for packed rows would remove it, but needs memory that grows with the square of the width.
 
 ## Wrong guesses
 

@@ -7,7 +7,6 @@ Run `compare` on another machine, or with other libraries. A share above 1 is a 
 """
 
 import argparse
-import math
 import time
 from pathlib import Path
 
@@ -29,7 +28,7 @@ def pin_probes(name, dtype):
 
 def measure_share(results, expected):
     differences = [measure_difference(values, expected.values) for values in results.values()]
-    return max(differences) / (expected.tolerance or math.inf)
+    return max(differences) / expected.tolerance
 
 
 def compare_probes(spec, device, is_eager):
@@ -50,7 +49,7 @@ def compare_probes(spec, device, is_eager):
         f"logprobs {measure_share(logprobs, expected.logprobs):.3f} "
         f"of {expected.logprobs.tolerance:.2g}; "
         f"gradient {measure_share(gradients, expected.gradient):.3f} "
-        f"of {(expected.gradient.tolerance or math.inf) / gradient_size:.2%}; "
+        f"of {expected.gradient.tolerance / gradient_size:.2%}; "
         f"inference {inference_s:.2f} s, training {training_s:.2f} s",
         flush=True,
     )

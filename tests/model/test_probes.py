@@ -25,7 +25,7 @@ from parallax_walk.model.pretrained import PretrainedTokenizer
 from parallax_walk.model.probes import ModelMismatchError
 from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.training.privacy import layers
-from parallax_walk.training.probes import compute_probes, verify_inference, verify_training
+from parallax_walk.training.probes import verify_inference, verify_training
 from parallax_walk.waiting import wait_until
 from parallax_walk.workers.inference_client import InferenceClient
 from parallax_walk.workers.main import verify_model
@@ -140,21 +140,6 @@ def test_wrong_backward_pass_is_refused(model, monkeypatch, factor, message):
     change_attention(monkeypatch, scale_masked_gradient)
     verify_inference(model)
     with pytest.raises(ModelMismatchError, match=f"private gradients of packed notes {message}"):
-        verify_training(model)
-
-
-def test_gradient_that_rounding_dominates_need_only_be_finite(spec, monkeypatch):
-    model = AdapterModel(replace(spec, probes=None), WorkerConfig())
-
-    def add_steep_term(_, __, output):
-        term = (1e4 * output).sin()
-        return output + (term - term.detach()) / 1e4
-
-    model.module.model.norm.register_forward_hook(add_steep_term)
-    assert compute_probes(model).gradient.tolerance is None
-    verify_training(model)
-    monkeypatch.setattr(layers, "add_row_products", lambda rows, *_: rows.fill_(torch.nan))
-    with pytest.raises(ModelMismatchError, match="not finite"):
         verify_training(model)
 
 

@@ -57,9 +57,8 @@ class TinyArchitecture(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class ProbeValues(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     values: tuple[float, ...]
-    # The largest mean absolute difference from `values` that rounding explains. None if rounding
-    # changes them so much that they need only be finite.
-    tolerance: float | None
+    # The largest mean absolute difference from `values` that rounding explains.
+    tolerance: float
 
 
 class ModelProbes(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -11,6 +11,7 @@ from parallax_walk.adapter.weights import IntegerArray, split_tensors
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.model.attention import scale_queries_first
 from parallax_walk.model.files import find_model_directory
 from parallax_walk.model.lora import attach_lora
 from parallax_walk.model.pretrained import load_pretrained_model
@@ -54,6 +55,9 @@ class AdapterModel:
             base_model, self.tokenizer = load_pretrained_model(
                 spec, config.model_directory, self.device
             )
+        # The built-in model has small scores, and its stored ledgers must still replay.
+        if spec.tiny is None:
+            scale_queries_first(base_model)
         self.context_length = _get_context_length(base_model.config)
         self.peft_model, self.factors = attach_lora(base_model, spec)
         # Evaluation mode disables dropout, so that a visit is a function of its inputs.

@@ -141,8 +141,7 @@ def verify_values(
     for name, actual in results.items():
         if not actual.isfinite().all() or not actual.any():
             raise ModelMismatchError(model, probes, f"{name} are not finite, or all zero")
-        difference = measure_difference(actual, expected.values)
-        if expected.tolerance is not None and not difference <= expected.tolerance:
+        if not (difference := measure_difference(actual, expected.values)) <= expected.tolerance:
             limit = f"rounding explains at most {expected.tolerance:.2g}"
             raise ModelMismatchError(
                 model, probes, f"{name} differ by {difference:.2g}, and {limit}"

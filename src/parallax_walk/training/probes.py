@@ -5,8 +5,7 @@ No function here reads a note, and each restores the adapter's weights.
 
 import contextlib
 import functools
-import math
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import numpy as np
 import torch
@@ -37,11 +36,7 @@ from parallax_walk.training.visit import compute_gradients
 # of every layer. Models differ a hundredfold in that change: see journal/model-probes.md.
 _TOLERANCE_FACTOR = 4
 _FLOAT32_ERROR, _BFLOAT16_ERROR = 2.0**-14, 2.0**-8
-# A backward pass also rounds within attention, where large terms cancel.
-_MIN_GRADIENT_ERROR = 2.0**-10
 _ERROR_DRAW_COUNT = 3
-# A gradient need only be finite if its relative tolerance exceeds this multiple of the error.
-_MAX_ERROR_GAIN = 256
 # A gradient is summed with a prime period, and then projected on random directions.
 _PROJECTION_SHAPE = (4093, 64)
 
@@ -72,16 +67,16 @@ def compute_probes(model: AdapterModel) -> ModelProbes:
     """Run each row alone, without padding, packing or a cache."""
     batches = [_stack_rows(model, [row]) for row in _create_rows(model)]
 
-    def compute_logprobs() -> torch.Tensor:
-        return torch.cat([_compute_logprobs(model, batch) for batch in batches])
+    def compute_results() -> tuple[torch.Tensor, torch.Tensor]:
+        logprobs = torch.cat([_compute_logprobs(model, batch) for batch in batches])
+        return logprobs, _compute_plain_gradient(model, batches)
 
-    compute_gradient = functools.partial(_compute_plain_gradient, model, batches)
-    error = _FLOAT32_ERROR if model.spec.dtype == "float32" else _BFLOAT16_ERROR
     with load_probe_adapter(model):
-        logprobs = _measure_values(model, compute_logprobs, error, math.inf)
-        gradient = _measure_values(
-            model, compute_gradient, max(error, _MIN_GRADIENT_ERROR), _MAX_ERROR_GAIN
-        )
+        results = [compute_results()]
+        for seed in range(_ERROR_DRAW_COUNT):
+            with _add_rounding_errors(model, seed):
+                results.append(compute_results())
+    logprobs, gradient = (_create_probe_values(*draws) for draws in zip(*results, strict=True))
     hashes = compute_token_hashes(model.tokenizer)
     return ModelProbes(describe_libraries(), hashes, logprobs, gradient)
 
@@ -115,23 +110,15 @@ def _get_probes(model: AdapterModel) -> ModelProbes:
     return model.spec.probes or compute_probes(model)
 
 
-def _measure_values(
-    model: AdapterModel,
-    compute_values: Callable[[], torch.Tensor],
-    error: float,
-    max_error_gain: float,
-) -> ProbeValues:
-    values, changes = tuple(float(f"{value:.8g}") for value in compute_values().tolist()), []
-    for seed in range(_ERROR_DRAW_COUNT):
-        with _add_rounding_errors(model, error, seed):
-            changes.append(measure_difference(compute_values(), values))
-    tolerance = float(f"{_TOLERANCE_FACTOR * max(changes):.3g}")
-    is_stable = tolerance <= max_error_gain * error * np.abs(values).mean()
-    return ProbeValues(values, tolerance if is_stable else None)
+def _create_probe_values(exact: torch.Tensor, *perturbed: torch.Tensor) -> ProbeValues:
+    values = tuple(float(f"{value:.8g}") for value in exact.tolist())
+    change = max(measure_difference(draw, values) for draw in perturbed)
+    return ProbeValues(values, float(f"{_TOLERANCE_FACTOR * change:.3g}"))
 
 
 @contextlib.contextmanager
-def _add_rounding_errors(model: AdapterModel, error: float, seed: int) -> Iterator[None]:
+def _add_rounding_errors(model: AdapterModel, seed: int) -> Iterator[None]:
+    error = _FLOAT32_ERROR if model.spec.dtype == "float32" else _BFLOAT16_ERROR
     layers = [layer for layer in model.module.modules() if not list(layer.children())]
     # Gradient checkpointing calls a layer twice, and needs the same output.
     seeds = {layer: seed * len(layers) + index for index, layer in enumerate(layers)}
