@@ -101,6 +101,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Nothing vouches for new versions. `parallax status` says what is missing."
+      - alert: ParallaxFaultySite
+        expr: parallax_faulty_sites > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A member's machine computes wrongly. `parallax status` names it."
       - alert: ParallaxApiErrors
         expr: >
           sum by (instance) (rate(parallax_api_requests_total{status=~"5.."}[10m]))

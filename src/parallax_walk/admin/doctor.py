@@ -36,6 +36,7 @@ from parallax_walk.config.manifest_lineage import (
 )
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import decode_unverified_manifest, verify_manifest
+from parallax_walk.engine.versions.read_leases import MAX_LEASE_COUNT
 from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError
 from parallax_walk.node.certificate_monitor import NEW_KEY_FIX, RENEWAL_FIX, CertificateMonitor
 from parallax_walk.node.consent import Consent, load_enrolment
@@ -269,6 +270,7 @@ def _check_disk(config: NodeConfig, manifest: Manifest) -> str:
     _check_access([*directory.glob(f"{BLOB_DIRECTORY_NAME}/*")], os.R_OK)
     _check_access(list_last_run_paths(config, manifest.genesis.hash), os.R_OK)
     adapter_count = _MIN_FREE_ADAPTER_COUNT + config.retained_version_count
+    adapter_count += MAX_LEASE_COUNT + len(manifest.retained_versions)
     required_bytes = _MIN_FREE_BYTES + adapter_count * 4 * manifest.model.parameter_count
     free_bytes = shutil.disk_usage(existing).free
     detail = f"{free_bytes / 1e9:.1f} GB free for {directory}"

@@ -1,0 +1,102 @@
+# Journal
+
+Each entry records one design decision as of its time: the problem, the options with their numbers, and what failed.
+The [documentation](../README.md#documentation) describes today's behavior. [bugs/](bugs) has the notes on single bugs.
+
+## Consensus and recovery
+
+- [Consensus: one Paxos instance per slot, or terms of many slots](consensus-terms.md)
+- [One entry point for consensus](entry-point.md)
+- [A record format that can grow](record-format.md)
+- [Failure detection and recovery time](failure-detection.md)
+- [Rejoining after a restart](rejoin.md)
+- [Any number of restores](restores.md)
+- [Only proof resumes the walk](restores-and-proof.md)
+- [Evidence of a restored disk image, outside the image](last-run-copies.md)
+- [Recovery in two signed phases](two-phase-recovery.md)
+- [Where the acceptors are](acceptor-placement.md)
+- [Copying the ledger](ledger-copies.md)
+- [Changing a consortium with signed manifests](signed-manifests.md)
+- [Manifests of two histories](manifest-lineage.md)
+
+## The walk and its speed
+
+- [The baseline](baseline.md)
+- [What is on the critical path of a handoff](critical-path.md)
+- [How the sweep orders a round](sweep-route.md)
+- [How often the sweep leaves a group of sites](region-mixing.md)
+- [Adapter sizes and walk policies on real nodes](sizes-and-policies.md)
+- [Training ahead of the token](lookahead.md)
+- [A depth that follows the rate](automatic-depth.md)
+- [Twenty updates a second through one token](token-pipeline.md)
+- [Bytes and CPU time per update under lookahead](traffic-per-update.md)
+- [What the fixes of 0.5.0 cost a handoff](cost-of-the-fixes.md)
+
+## Weights and links
+
+- [The weight codec](weight-codec.md)
+- [Rounding an update to the grid](update-rounding.md)
+- [Work in proportion to the diff](paged-weights.md)
+- [Prefetches and versions as diffs](weight-transfers.md)
+- [A public limit on every update](update-limit.md)
+- [Link scheduling: pace in the process, and fragment](link-scheduling.md)
+- [TCP slow start on idle links](idle-links.md)
+- [A start of all sites on a saturated machine](handshake-overload.md)
+
+## Privacy
+
+- [Differential privacy, on by default](differential-privacy.md)
+- [The accountant, and each site's plan](privacy-accountant.md)
+- [A review of the privacy guarantee](privacy-review.md)
+- [A lost budget file](budget-copies.md)
+- [The budget follows the notes](budget-follows-notes.md)
+- [A failure that repeats stops costing budget](repeated-failures.md)
+- [A private step whose time does not depend on its sample](fixed-shapes.md)
+- [The size of a private step](private-steps.md)
+- [The speed and memory of a private step](private-step-speed.md)
+- [More signal from the same epsilon](signal-per-epsilon.md)
+- [Sparse private updates](sparse-updates.md)
+
+## Models and learning
+
+- [Checking and naming base models](base-models.md)
+- [Probes: proving that a site computes the consortium's model](model-probes.md)
+- [The gradient of fused attention on a CPU](attention-gradient.md)
+- [The built-in model](tiny-model.md)
+- [The optimizer](optimizer.md)
+- [Preconditioning, and weighting rows by their error](preconditioning.md)
+- [Finding the answer's tokens in a chat template](supervised-examples.md)
+- [An example is used whole or not at all](whole-examples.md)
+- [Which adapters can be imported](adapter-import.md)
+- [Training and inference workers](workers.md)
+
+## Notes
+
+- [The notes store and the data order](notes-store.md)
+- [A stable split, patients as units, and removal](stable-split.md)
+- [Note identity, the site's withdrawals and erasing in place](note-identity.md)
+- [Imports that are certain or store nothing](certain-imports.md)
+- [Source contracts and stateless readers](source-contracts.md)
+
+## Versions and the API
+
+- [Evaluating a version before it is published](version-evaluation.md)
+- [Concentrated damage passed the publication check](damage-passed-by-design.md)
+- [What counts as evidence for a publication](evidence-for-publication.md)
+- [What a spreading version costs the sequential walk](version-spread.md)
+- [A site's evaluation on its own notes](local-evaluation.md)
+- [Monotonic reads for stock clients, and what a read costs](analyst-reads.md)
+- [Keeping analysts from slowing the walk](api-load.md)
+- [Refusing reads beyond capacity](overload.md)
+- [Fair inference between keys](inference-fairness.md)
+- [Keys that change while a node runs, and who is an operator without keys](api-key-changes.md)
+
+## Verification and scale
+
+- [Making the model check reach five of seven](model-check.md)
+- [The deterministic simulator](simulator.md)
+- [Mutation testing of consensus](mutation-testing.md)
+- [Independent promise check](promise-check.md)
+- [Long runs](endurance.md)
+- [Memory and CPU of a node](node-footprint.md)
+- [Testing on separate machines](separate-machines.md)
