@@ -10,6 +10,7 @@ from parallax_walk.testbed.simulator.liveness import STALL_TIMEOUT_S, wait_for_r
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.testbed.simulator.stalls import (
     find_largest_component,
+    is_reservation_erased,
     is_stale_site_pause,
     list_stale_sites,
 )
@@ -39,7 +40,8 @@ def resolve_pauses(simulation: Simulation, injector: FaultInjector) -> Iterator[
         crashing_sites = [item.site for item in simulation.machines if item.crashes_on_token]
         if pause.sites and injector.repair_sites(crashing_sites):
             continue
-        if pause.cause not in (PauseCause.NEEDS_RECOVERY, PauseCause.NO_WEIGHTS):
+        is_advised = pause.cause in (PauseCause.NEEDS_RECOVERY, PauseCause.NO_WEIGHTS)
+        if not (is_advised or is_reservation_erased(simulation)):
             raise ViolationError(f"liveness: no site that {pause} names has a fault")
         authority.start_recovery()
         if _wait_for_recovery_plan(simulation, injector):

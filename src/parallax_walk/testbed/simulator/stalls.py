@@ -65,6 +65,22 @@ def is_budget_spent(simulation: Simulation, site: int) -> bool:
     return host.budget.get_spent_cost("training", settings) >= MIN_SPENT_SHARE * limit
 
 
+def is_reservation_erased(simulation: Simulation) -> bool:
+    """Return whether the walk names a batch of reservations that no member has, absent or not."""
+    record = simulation.checker.history.witnessed
+    tables = [
+        simulation.hosts[site].engine.reservations.stored.table.state
+        for site in list_members(simulation.manifest)
+    ]
+    parent_ids = {key: value for table in tables for key, value in table.parent_ids.items()}
+    batch_id = record.reservation_batch_id
+    while batch_id > 0 and not any(batch_id in table.complete_ids for table in tables):
+        if batch_id not in parent_ids:
+            return any(machine.damages for machine in simulation.machines)
+        batch_id = parent_ids[batch_id]
+    return False
+
+
 def is_stale_site_pause(pause: Pause) -> bool:
     """Return whether `pause` asks for an empty state directory, and not for absent sites."""
     return pause.cause is PauseCause.NOT_CAUGHT_UP and not pause.sites
@@ -87,6 +103,8 @@ def _is_true(simulation: Simulation, connected: set[int], site: int, pause: Paus
             return names_absent_sites and not has_quorums(simulation, connected, writable)
         case PauseCause.NO_WEIGHTS:
             return _are_weights_missing(simulation, connected)
+        case PauseCause.NO_TRAINER if is_reservation_erased(simulation):
+            return True
         case PauseCause.NO_TRAINER | PauseCause.SKIPPED_VISITS:
             trainable = [
                 site
