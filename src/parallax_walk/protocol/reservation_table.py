@@ -86,10 +86,7 @@ class ReservationTable:
 
     def record_batch(self, batch: Batch) -> None:
         """Call this after merging the entries of `batch`."""
-        self.state.parent_ids[batch.batch_id] = batch.parent_id
-        self.check_completeness(batch.batch_id)
-        if len(self.state.parent_ids) > MAX_BATCH_COUNT:
-            del self.state.parent_ids[next(iter(self.state.parent_ids))]
+        self._record_parent(batch.batch_id, batch.parent_id)
 
     def record_table(self, other: TableState) -> None:
         """Call this after merging all entries of a table of the same line."""
@@ -99,6 +96,8 @@ class ReservationTable:
         state.intact_sites |= other.intact_sites
         for batch_id in other.complete_ids:
             self._record_complete(batch_id)
+        for batch_id, parent_id in reversed(other.parent_ids.items()):
+            self._record_parent(batch_id, parent_id)
 
     def list_lineage(self, batch_id: int) -> list[int]:
         """Return `batch_id` and its ancestors, up to the first that is not merged."""
@@ -131,6 +130,12 @@ class ReservationTable:
         if state.step_offset and not members <= state.merged_sites:
             return has_replacement_quorum([members], state.intact_sites)
         return has_witness_quorum([members], state.intact_sites)
+
+    def _record_parent(self, batch_id: int, parent_id: int) -> None:
+        self.state.parent_ids[batch_id] = parent_id
+        self.check_completeness(batch_id)
+        if len(self.state.parent_ids) > MAX_BATCH_COUNT:
+            del self.state.parent_ids[next(iter(self.state.parent_ids))]
 
     def _record_complete(self, batch_id: int) -> None:
         if batch_id not in self.state.complete_ids:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping
+from itertools import pairwise
 
 import msgspec
 
@@ -157,13 +158,16 @@ class StoredTable:
         has_other_tables = request.merged_sites is not None and (
             state.has_earlier_entries or not state.merged_sites <= request.merged_sites
         )
-        if request.step_offset == state.step_offset and (complete_ids or has_other_tables):
+        # Each of several tables may have only some of the batches.
+        parent_ids = dict(pairwise(table.list_lineage([0, *request.batch_ids][-1])))
+        is_useful = complete_ids or parent_ids or has_other_tables
+        if request.step_offset == state.step_offset and is_useful:
             entries = {
                 site_id: entry
                 for site_id, entry in table.entries.items()
                 if self._hashes[site_id] not in request.entry_hashes
             }
-            state = msgspec.structs.replace(state, parent_ids={}, complete_ids=complete_ids)
+            state = msgspec.structs.replace(state, parent_ids=parent_ids, complete_ids=complete_ids)
             reply = TableReply(request.boot_id, state, entries)
             self._context.network.send_to_neighbors([origin], reply)
 
