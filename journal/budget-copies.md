@@ -1,5 +1,7 @@
 # A lost budget file
 
+[Reservations](privacy-reservations.md) have replaced the flood, the quorum and the waits described here.
+
 ## Problem
 
 0.3.0 rebuilt a lost file by replaying the current plan over the token's count of committed steps.

@@ -17,12 +17,15 @@ from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.reservation_table import SiteEntry
 from parallax_walk.protocol.reservations import Reading
 from parallax_walk.storage.layout import WITNESS_KEY, RestoreEvidence
-from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
+from parallax_walk.training.privacy.history import compute_release_cost
 from tests.node.budget_consortium import REPORT, STEP, BudgetConsortium
 from tests.simulator.scripted import ScriptedSimulation
 
 SETTINGS = PrivacySettings()
 REQUEST = ExchangeRequest(Reading(None), SETTINGS, b"a")
+LARGE_STEP = Mechanism("training", 1.5, 1.0)
 ZERO_SHARES = {"training": 0.0, "held_out": 0.0}
 LEGACY_CAUSE = "a release before 0.5.0 did not record"
 
@@ -143,4 +146,41 @@ def test_later_recoveries_record_the_legacy_generation(legacy_generation):
         record = manifest.genesis.replace_fields(generation=generation, recovery=details)
         manifest = replace(manifest, recovery=Mock(record=record))
         assert get_legacy_generation(manifest) == min(generation, legacy_generation)
-        assert may_have_unrecorded_period(manifest, "s000", False) == bool(legacy_generation)
+        assert may_have_unrecorded_period(manifest, False) == bool(legacy_generation)
+
+
+@pytest.mark.parametrize(
+    ("phases", "max_ratio"),
+    [
+        ([(6.0, [STEP, LARGE_STEP])], 1.000001),
+        ([(8.0, [STEP]), (6.0, [LARGE_STEP])], 1.9),
+        ([(8.0, [LARGE_STEP]), (6.0, [STEP])], 1.9),
+        ([(6.0, [STEP]), (8.0, [LARGE_STEP] * 3)], 1.9),
+    ],
+)
+def test_totals_that_0_4_0_announced_under_several_limits_bound_the_spending(
+    tmp_path, phases, max_ratio
+):
+    """The totals do not show which of their orders is the newest."""
+    settings, costs, releases = PrivacySettings(epsilon=6.0), {}, []
+    for epsilon, mechanisms in phases:
+        releases += mechanisms
+        order = create_filter(epsilon, settings.delta).order
+        costs[1, (order, "training")] = sum(compute_release_cost(item, order) for item in releases)
+    reading = Reading(decode_spending(msgspec.msgpack.encode(Spending(costs=costs))).reservation)
+    result = run_exchange(PrivacyBudget(tmp_path / "new"), reading=reading, settings=settings)
+    order, limit, _ = create_filter(settings.epsilon, settings.delta)
+    true_share = sum(compute_release_cost(item, order) for item in releases) / limit
+    assert 0.999999 <= result.status.spent_share / true_share <= max_ratio
+
+
+def test_legacy_recovery_that_a_new_process_learns_of_needs_a_declaration(tmp_path, monkeypatch):
+    consortium = BudgetConsortium(tmp_path, monkeypatch)
+    consortium.stop_sites([0])
+    for path in (consortium.budget.path, *consortium.budget.copy_paths):
+        path.unlink()
+    monkeypatch.setattr(Reservations, "own_entry", SiteEntry())
+    consortium.start_node(0)
+    monkeypatch.setattr("parallax_walk.migrations.spending.get_legacy_generation", lambda _: 1)
+    consortium.loop.run_for(4)
+    assert LEGACY_CAUSE in consortium.backup.get_refusal()

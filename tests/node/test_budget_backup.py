@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 from parallax_walk.admin import changes
 from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.engine.reservations.client import Reservations
+from parallax_walk.engine.reservations.messages import TableReply
 from parallax_walk.errors import StorageError, WorkerError
 from parallax_walk.node import asyncio_host
 from parallax_walk.node.budget_backup import (
@@ -19,7 +21,9 @@ from parallax_walk.node.budget_backup import (
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
 from parallax_walk.node.evaluator import REPLY_TIMEOUT_S
 from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
+from parallax_walk.overlay.framing import MAX_FRAME_SIZE
 from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.protocol.reservation_table import SiteEntry
 from parallax_walk.protocol.reservations import Guarantee, Reading
 from parallax_walk.storage.layout import PENDING_RESTORE_KEY, RestoreEvidence
 from parallax_walk.storage.state_directory import ensure_store_id
@@ -617,3 +621,38 @@ def test_stopping_site_releases_nothing_after_closing_its_run(consortium):
     consortium.backup.announce_spending(consortium.backup.restore_count, errors.append)
     consortium.loop.run_for(4)
     assert not errors
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+@pytest.mark.parametrize("was_moved_by_0_5_0", [False, True])
+def test_moved_site_that_lost_its_files_gets_no_refund(
+    consortium, monkeypatch, has_backup, was_moved_by_0_5_0
+):
+    backup, manifest = consortium.back_up_machine(), consortium.manifest
+    assert consortium.release_result(LARGE_STEP)
+    consortium.restore_machine(backup, "empty_state")
+    if not has_backup:
+        for path in consortium.budget.path.parent.iterdir():
+            path.unlink()
+    if was_moved_by_0_5_0:
+        monkeypatch.setattr("parallax_walk.migrations.spending._count_genesis_fields", lambda _: 16)
+        monkeypatch.setattr(Reservations, "own_entry", SiteEntry())
+    sites = (replace(manifest.sites[0], move_count=1), *manifest.sites[1:])
+    moved = replace(manifest, serial=manifest.serial + 1, sites=sites)
+    consortium.machines[0].signed_manifest = consortium.sign_manifest(moved)
+    consortium.install_newest_manifest(1)
+    consortium.start_node(8)
+    if was_moved_by_0_5_0:
+        assert not consortium.release_result(STEP)
+        assert "new index" in consortium.backup.get_refusal()
+    else:
+        consortium.check_recorded_spending()
+
+
+def test_table_of_2000_sites_fits_in_a_frame(consortium):
+    assert consortium.release_result(REPORT)
+    table = consortium.hosts[1].engine.reservations.stored.table
+    reply = TableReply(
+        1, table.state, {f"{site:064}": table.entries["s000"] for site in range(2000)}
+    )
+    assert len(msgspec.msgpack.encode(reply)) < MAX_FRAME_SIZE / 10

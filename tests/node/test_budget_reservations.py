@@ -3,12 +3,17 @@
 The simulator raises at any release that a site's files do not show, or that passes the limit.
 """
 
+import json
+import tarfile
+from pathlib import Path
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.engine.reservations.collector import Collector
 from parallax_walk.engine.reservations.messages import BatchAnnouncement, TableReply
 from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.protocol.records import Kind
@@ -247,3 +252,29 @@ def test_stall_of_the_reservations_costs_a_site_at_most_one_visit():
     for host in walk.hosts.values():
         del host.engine.reservations._collector.poll
     walk.wait_for_updates(walk.sites)
+
+
+def test_wiped_site_gets_its_spending_of_0_5_0_while_members_are_absent(monkeypatch):
+    with tarfile.open(Path(__file__).parents[1] / "releases/budgets_0_5_0.tar.xz") as archive:
+        spending = archive.extractfile("intact.spending").read()
+        expected = json.load(archive.extractfile("expected.json"))["intact"]["8.0"]["held_out"]
+    with monkeypatch.context() as patch:
+        patch.setattr(Collector, "poll", lambda _: None)
+        walk = PrivateWalk(10, privacy=PrivacySettings(enabled=False))
+    walk.stop_sites(walk.sites)
+    for machine in walk.machines:
+        del machine.disk.values[RESERVATIONS_KEY]
+    monkeypatch.setattr("parallax_walk.migrations.spending._count_genesis_fields", lambda _: 16)
+    # It is no neighbor of site 0.
+    walk.machines[5].disk.values["spending/0"] = spending
+    walk.start_sites(walk.list_others([0, 4, 9]))
+    walk.replace_disk(0, None, "wipe")
+    walk.set_privacy(enabled=True)
+    walk.wait_for_updates([0])
+    cost = walk.hosts[0].budget.get_spent_cost("held_out", PrivacySettings())
+    assert cost == pytest.approx(expected) and not walk.budgets.declaration_count
+
+
+def test_consortium_that_0_5_0_enrolled_and_never_ran_needs_no_declaration(monkeypatch):
+    monkeypatch.setattr("parallax_walk.migrations.spending._count_genesis_fields", lambda _: 16)
+    assert not PrivateWalk(5).budgets.declaration_count

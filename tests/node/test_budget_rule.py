@@ -157,3 +157,10 @@ def test_reservation_after_a_recovery_replaces_one_of_an_abandoned_generation():
     abandoned = create_reservation(0.1, step_offset=1, position=(1, 500), serial=1)
     expected = create_reservation(0.2, run_id=2, step_offset=2, position=(1, 20), serial=1)
     assert abandoned.merge_copy(expected) == expected.merge_copy(abandoned) == expected
+
+
+def test_abandoned_batches_do_not_make_their_parent_incomplete():
+    table = ReservationTable(0, TableState(complete_ids=[1]), {})
+    for batch_id in range(2, 300):
+        table.record_batch(Batch(batch_id, 1, 0, {}))
+    assert table.check_completeness(1)

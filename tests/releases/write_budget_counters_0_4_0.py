@@ -11,11 +11,11 @@ import sys
 from pathlib import Path
 
 import msgspec
+from parallax_walk.protocol.spending import Spending
+from parallax_walk.training.privacy.lost_costs import describe_spending
 
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.protocol.spending import Spending
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
-from parallax_walk.training.privacy.lost_costs import describe_spending
 
 PRIVACY, STEP = PrivacySettings(), Mechanism("training", 2.0, 1.0)
 

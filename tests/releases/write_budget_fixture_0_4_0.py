@@ -14,12 +14,12 @@ from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
+from parallax_walk.protocol.spending import Spending
 
 from parallax_walk.adapter.weights import create_initial_weights
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.notes.dataset import open_notes
-from parallax_walk.protocol.spending import Spending
 from parallax_walk.training.defaults import create_default_training
 from parallax_walk.training.padding import PassTimer
 from parallax_walk.training.privacy import lost_costs

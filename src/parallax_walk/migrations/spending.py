@@ -150,18 +150,19 @@ def predates_reservations(manifest: Manifest) -> bool:
     return _count_genesis_fields(manifest) <= _PAYLOAD_FIELD_COUNT_0_5_0
 
 
-def may_have_unrecorded_period(manifest: Manifest, site_id: str, has_lost_state: bool) -> bool:
+def may_have_unrecorded_period(manifest: Manifest, has_lost_state: bool) -> bool:
     """Return whether a site with unused budget files may have released what no member stores.
 
     In a consortium from before release 0.5.0, only the state directory shows a later enrolment.
-    Release 0.5.0 did not carry a site's spending over to a new index.
     """
-    is_moved = any(site.move_count for site in manifest.sites if site.site_id == site_id)
-    return (
-        get_legacy_generation(manifest) > 0
-        or (has_lost_state and _count_genesis_fields(manifest) < _PAYLOAD_FIELD_COUNT_0_5_0)
-        or (is_moved and predates_reservations(manifest))
+    return get_legacy_generation(manifest) > 0 or (
+        has_lost_state and _count_genesis_fields(manifest) < _PAYLOAD_FIELD_COUNT_0_5_0
     )
+
+
+def may_be_unlisted(manifest: Manifest, site: int) -> bool:
+    """Release 0.5.0 did not carry a site's spending over to a new index."""
+    return manifest.sites[site].move_count > 0 and predates_reservations(manifest)
 
 
 def _count_genesis_fields(manifest: Manifest) -> int:

@@ -13,7 +13,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine import events
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError, StorageError, WorkerError
-from parallax_walk.migrations.spending import may_have_unrecorded_period
+from parallax_walk.migrations.spending import may_be_unlisted, may_have_unrecorded_period
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest, ExchangeResult
 from parallax_walk.node.budget_lead import select_reservation
 from parallax_walk.notes.corpus import SPLITS, Split
@@ -38,8 +38,7 @@ _OUTDATED_FILE_MESSAGE = "the result was charged to an outdated privacy budget f
 _UNCONFIRMED_MESSAGE = "no majority of the members has witnessed this site's privacy reservation"
 _UNREAD_MESSAGE = (
     "the spent privacy budget is unknown: no neighbor has a complete copy of the privacy "
-    "reservations, so the site neither trains nor reports; start the absent members or, if every "
-    "site says this, run `parallax recover --force`"
+    "reservations, so the site neither trains nor reports; start the absent members"
 )
 
 ReleaseCallback = Callable[[ParallaxError | None], None]
@@ -72,12 +71,11 @@ class BudgetBackup:
             self._replica.writer.set_value(PENDING_RESTORE_KEY, self._pending_restore.value)
         self._has_legacy_state = bool(store.read_value(LEGACY_STATE_KEY))
         # After a restore of its enrolment, only manifest_file shows that the site may have run.
-        site_id = self._context.get_site_id(self._context.site)
         is_lost = self._pending_restore is RestoreEvidence.LOST_STATE
         if (
             has_legacy_manifest
             or has_legacy_state(store.read_value)
-            or may_have_unrecorded_period(self.manifest, site_id, is_lost)
+            or may_have_unrecorded_period(self.manifest, is_lost)
         ):
             self._has_legacy_state = True
             self._replica.writer.set_value(LEGACY_STATE_KEY, b"1")
@@ -126,6 +124,11 @@ class BudgetBackup:
             return False
         return self._result is None or not self._result.needs_declaration
 
+    @property
+    def has_waiting_visit(self) -> bool:
+        """Whether a visit waits until the cost of an earlier one is reserved."""
+        return self._waiting_visit is not None and self._reservations.is_result_waiting
+
     def get_status(self) -> BudgetStatus | None:
         """Return the status as of the last exchange, or None without privacy or an exchange."""
         settings = self._context.manifest.training.privacy
@@ -143,7 +146,8 @@ class BudgetBackup:
         if self.storage_error is not None or (result := self._result) is None:
             return self.storage_error
         if self._reading is None and self._context.get_time() > self._reading_deadline:
-            return _UNREAD_MESSAGE
+            remedy = " or, if every site says this, run `parallax recover --force`"
+            return _UNREAD_MESSAGE + (remedy if self._reservations.stored.explain_gap() else "")
         return result.status.error
 
     def request_exchange(self, callback: Callable[[], None] | None = None) -> None:
@@ -310,10 +314,11 @@ class BudgetBackup:
             self.manifest.training.privacy,
             self.manifest.genesis.hash,
             self._has_lost_state,
-            self._has_legacy_state,
+            self._has_legacy_state or may_have_unrecorded_period(self.manifest, False),
             self._is_closed,
             self._reservations.own_entry.guarantee,
             0 if self.is_verified else self._get_token_position(),
+            may_be_unlisted(self.manifest, self._context.site),
         )
         tests_writing = self._tests_writing or self.storage_error is not None
         self._tests_writing = False

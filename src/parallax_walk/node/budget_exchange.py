@@ -43,6 +43,7 @@ class ExchangeRequest(NamedTuple):
     guarantee: Guarantee | None = None
     # The number of this site's committed steps.
     token_position: int = 0
+    may_be_unlisted: bool = False
 
 
 class ExchangeResult(NamedTuple):
@@ -195,6 +196,7 @@ def _verify_history(history: History, reading: Reading, request: ExchangeRequest
             history.verified_run_id > 0,
             history.is_restored or has_lost_run,
             history.has_unrecorded_period(request.has_legacy_state),
+            request.may_be_unlisted,
         )
         if (cause := find_unknown_cause(evidence, reading)) or history.is_incomplete:
             history.unverified_run = history.run_id, cause

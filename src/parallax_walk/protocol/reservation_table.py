@@ -112,6 +112,8 @@ class ReservationTable:
         if batch_id <= 0 or batch_id in complete_ids:
             return True
         is_complete = any(item <= 0 or item in complete_ids for item in self.list_lineage(batch_id))
+        # Many abandoned children can displace their parent from `complete_ids`.
+        is_complete = is_complete or batch_id in map(self.state.parent_ids.get, complete_ids)
         if is_complete:
             self._record_complete(batch_id)
         return is_complete
@@ -133,6 +135,7 @@ class ReservationTable:
 
     def _record_parent(self, batch_id: int, parent_id: int) -> None:
         self.state.parent_ids[batch_id] = parent_id
+        self.check_completeness(parent_id)
         self.check_completeness(batch_id)
         if len(self.state.parent_ids) > MAX_BATCH_COUNT:
             del self.state.parent_ids[next(iter(self.state.parent_ids))]

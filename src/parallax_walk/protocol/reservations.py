@@ -167,6 +167,8 @@ class FileEvidence(NamedTuple):
     is_restored: bool
     # The site may have run a release that recorded neither losses nor restores.
     has_unrecorded_period: bool
+    # It may have released although the members store nothing under its id.
+    may_be_unlisted: bool
 
 
 class UnknownCause(IntEnum):
@@ -176,6 +178,7 @@ class UnknownCause(IntEnum):
     MISSING_TABLES = 1
     LOSSY_RECOVERY = 2
     UNRECORDED_PERIOD = 3
+    UNLISTED = 4
 
 
 def find_unknown_cause(files: FileEvidence, reading: Reading) -> UnknownCause:
@@ -187,6 +190,8 @@ def find_unknown_cause(files: FileEvidence, reading: Reading) -> UnknownCause:
         return UnknownCause.UNRECORDED_PERIOD
     if files.is_continuous:
         return UnknownCause.NONE
+    if reservation is None and files.may_be_unlisted:
+        return UnknownCause.UNLISTED
     is_recovered = step_offset < reading.step_offset
     # New files look the same after a recovery that erased an earlier membership.
     if is_recovered and (files.is_restored or not files.was_ever_verified):

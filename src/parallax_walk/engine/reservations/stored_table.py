@@ -18,7 +18,12 @@ from parallax_walk.migrations.spending import load_spending_table, predates_rese
 from parallax_walk.protocol.records import compute_hash
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.reservation_table import Batch, ReservationTable, SiteEntry, TableState
-from parallax_walk.storage.layout import ACCEPTOR_KEY, RESERVATIONS_KEY, get_reservation_key
+from parallax_walk.storage.layout import (
+    ACCEPTOR_KEY,
+    PENDING_RESTORE_KEY,
+    RESERVATIONS_KEY,
+    get_reservation_key,
+)
 
 REQUEST_INTERVAL_S = 0.5
 # Beyond the required tables, those of the other running members are awaited for this long.
@@ -94,9 +99,13 @@ class StoredTable:
     def _load_table(self) -> None:
         context, store = self._context, self._context.host.disk.store
         state = TableState(has_earlier_entries=not predates_reservations(context.manifest))
+        is_restored = store.continuity is Continuity.RESTORED
         if self._stored_state is None:
             entries = load_spending_table(store.read_value, context.manifest)
             state.has_lost_entries = store.read_value(ACCEPTOR_KEY) is None
+            if not (is_restored or store.read_value(PENDING_RESTORE_KEY)):
+                # An enrolled site that has never run has lost nothing from before the upgrade.
+                state.intact_sites = frozenset([context.site])
         else:
             stored, count = msgspec.msgpack.decode(self._stored_state, type=tuple[TableState, int])
             values = filter(None, map(store.read_value, map(get_reservation_key, range(count))))
@@ -104,7 +113,7 @@ class StoredTable:
             # The salvage of a damaged database can lose single values.
             state = stored if len(entries) == count else state
             state.has_lost_entries |= len(entries) != count
-        state.has_lost_entries |= store.continuity is Continuity.RESTORED
+        state.has_lost_entries |= is_restored
         self.table = ReservationTable(context.site, state, {})
         self._merge_entries(entries)
         self._store_state()

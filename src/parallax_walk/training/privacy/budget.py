@@ -38,13 +38,17 @@ _DECLARE_COMMAND = "`parallax site declare-budget`"
 # Why the spending in the budget file is unknown, and the remedy.
 _CAUSE_MESSAGES = {
     UnknownCause.MISSING_TABLES: (
-        "{} may lack releases after a reboot, and too few members have answered since the "
-        "consortium was recovered or upgraded",
-        f"start the absent members, have them removed, or run {_DECLARE_COMMAND}",
+        "{} may lack releases after a reboot, and too few members have answered with intact "
+        "state since the consortium was recovered or upgraded",
+        f"run {_DECLARE_COMMAND} or, if members are absent, start them or have them removed",
     ),
     UnknownCause.LOSSY_RECOVERY: (
         "{} is new or restored, and the consortium was recovered since, with a possible loss",
         f"run {_DECLARE_COMMAND}, with 0 if it has never trained or reported",
+    ),
+    UnknownCause.UNLISTED: (
+        "`reconcile` gave this site a new index, and no member can confirm {}",
+        f"run {_DECLARE_COMMAND}, with 0 if its budget files were never lost or restored",
     ),
     UnknownCause.UNRECORDED_PERIOD: (
         "a release before 0.5.0 did not record whether {} was restored",
