@@ -50,7 +50,7 @@ def check_budget_files(config: NodeConfig, manifest: Manifest) -> BudgetStatus:
         raise ConfigurationError(f"{budget.path} is not writable")
     # The node records the need for a declaration only at its first start after the upgrade.
     is_lost = not Path(config.state_directory, DATABASE_NAME).exists()
-    is_legacy = may_have_unrecorded_period(manifest, config.site_id, is_lost)
+    is_legacy = may_have_unrecorded_period(manifest, is_lost)
     history = budget.files.read_history()
     has_unrecorded_period = history.has_unrecorded_period(is_legacy or _has_legacy_state(config))
     return budget.read_status(manifest.training.privacy, has_unrecorded_period)

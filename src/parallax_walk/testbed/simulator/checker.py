@@ -177,7 +177,9 @@ class Checker:
     def _check_repeated_visit(self, host: SimulatedHost) -> None:
         """Each private visit spends budget, so a walk without progress must not repeat them."""
         key = host.boot_id, host.engine.replica.latest.chain.tail.hash
-        self._visit_counts[key] += self._simulation.manifest.training.privacy.enabled
+        # A visit that waits for the reservation of an earlier one is not charged yet.
+        is_charged = not host.budget_backup.has_waiting_visit
+        self._visit_counts[key] += is_charged and self._simulation.manifest.training.privacy.enabled
         if self._visit_counts[key] > MAX_REPEATED_VISIT_COUNT:
             raise ViolationError(f"site {host.site} spends budget on visits in a stalled walk")
 
