@@ -45,6 +45,7 @@ def test_faulty_site_is_named_and_returns_after_its_repair(
     monkeypatch.setattr(simulation.checker.eligibility, "has_penalty", lambda index: index == site)
     with monkeypatch.context() as patch:
         corrupt_updates(patch, site)
+        patch.setattr(simulation.checker, "has_faulty_machine", True)
         if checking_sites != "all":
             patch.setattr(update_job, "check_update", lambda *_: None)
             update_check = simulation.hosts[site].engine.weights.update_check
@@ -63,6 +64,7 @@ def test_faulty_site_is_named_and_returns_after_its_repair(
 
 def test_one_faulty_acceptor_excludes_no_author(monkeypatch):
     simulation = ScriptedSimulation(7)
+    simulation.checker.has_faulty_machine = True
     engine = simulation.hosts[0].engine
     monkeypatch.setattr(engine.weights.update_check, "_compute_limit", lambda _: 1e-9)
     epoch = simulation.checker.chosen[-1].epoch

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from parallax_walk.engine import pauses, site
 from parallax_walk.engine.consensus import recovery, replica
+from parallax_walk.engine.consensus.replacer import Replacer
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.ledger.stored_rows import LedgerScanner
@@ -25,6 +26,7 @@ from parallax_walk.protocol import (
     reads,
     records,
     rejoin,
+    replacement,
     saves,
     startup,
     voting,
@@ -175,6 +177,15 @@ def acknowledge_round_before_write(monkeypatch):
 
 def rejoin_without_round(monkeypatch):
     monkeypatch.setattr(startup, "is_committee_always_fenced", lambda memberships: True)
+
+
+def ignore_reported_proposals(monkeypatch):
+    monkeypatch.setattr(replacement, "select_chain", lambda committed, proposals: committed)
+
+
+def start_again_without_one_member(monkeypatch):
+    mutate_function(monkeypatch, replacement._may_extend, "return has_all_answers and", "return")
+    mutate_function(monkeypatch, Replacer._get_delay_s, "members <= view.reachable", "True")
 
 
 def drop_old_members_at_once(monkeypatch):

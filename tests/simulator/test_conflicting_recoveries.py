@@ -232,7 +232,10 @@ def test_recovery_row_proves_a_fork_to_the_site_that_requested_it(monkeypatch):
     replica, other_replica, sender = (
         simulation.hosts[site].engine.replica for site in (SECOND_SITE, 1, FIRST_SITE)
     )
-    reply = AncestryReply(replica.anchor.slot, [row], sender.committed)
+    # A lower term would show the fork without the row.
+    entry = replace(sender.committed.entries[0], record=sender.anchor.replace_fields(term=100))
+    committed = replace(sender.committed, entries=(entry,))
+    reply = AncestryReply(replica.state.witnessed.slot, [row], committed)
     replica.apply_input(Receive(FIRST_SITE, reply))
     assert replica.fork.other_row == row
     other_replica.apply_input(Receive(SECOND_SITE, ForkProof(replica.fork)))

@@ -4,6 +4,7 @@ import pytest
 
 from parallax_walk.protocol import quorums
 from parallax_walk.status import PauseCause
+from parallax_walk.testbed.simulator.liveness import wait_for_recovery
 from parallax_walk.testbed.simulator.thresholds import (
     get_answer_count,
     get_rollback_limit,
@@ -127,11 +128,14 @@ class EnrolledSimulation(ScriptedSimulation):
 @pytest.mark.parametrize("site_count", [7, 14])
 def test_enrolment_images_of_a_majority_wait_for_the_member_that_has_the_saves(site_count):
     simulation = EnrolledSimulation(site_count)
-    intact = next(reversed(simulation.checker.saved.values())).next_holder.site
+    founders = dict(simulation.manifest.genesis.child_acceptors)
+    intact = min(simulation.sites, key=founders.__contains__)
     others = simulation.list_others([intact])
     simulation.stop_sites([intact])
     simulation.restore_sites(others, simulation.enrolment_images, UNGUARDED)
     simulation.start_sites(others)
     assert simulation.expect_pause().sites == (intact,)
     simulation.start_site(intact)
-    simulation.expect_no_loss()
+    # It need not have the weights, and the walk then pauses and names their loss.
+    wait_for_recovery(simulation, set())
+    assert not simulation.checker.is_exempt

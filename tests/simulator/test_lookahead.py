@@ -6,7 +6,6 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.messages import Advertisements
 from parallax_walk.engine.visits.lookahead import LIFETIME_DEADLINE_COUNT
 from parallax_walk.testbed.checks.checker import check_age_limits
@@ -56,8 +55,8 @@ def test_automatic_depth_rises_as_the_rate_falls():
     assert sum(ancestor.max_age >= 3 for ancestor in list_ancestors(simulation, 30)) >= 24
 
 
-def create_simulation_with_slow_site(slowdown, depth=2, seed=0, **options):
-    simulation = ScriptedSimulation(24, seed, lookahead_depth=depth, **options)
+def create_simulation_with_slow_site(slowdown, depth=2, seed=0):
+    simulation = ScriptedSimulation(24, seed, lookahead_depth=depth)
     scenario = simulation.schedule.scenario
     sites = (replace(scenario.sites[0], slowdown=slowdown), *scenario.sites[1:])
     simulation.schedule = replace(simulation.schedule, scenario=replace(scenario, sites=sites))
@@ -74,9 +73,7 @@ def list_ages(simulation):
 
 
 def test_slow_site_is_overtaken_and_still_trains_once_a_round():
-    # A site that is not ready when the walk starts misses the first round.
-    walk = WalkSettings(publish_interval_s=1.0, start_site_count=24)
-    simulation = create_simulation_with_slow_site(4.0, walk=walk)
+    simulation = create_simulation_with_slow_site(4.0)
     counts = count_events(simulation)
     simulation.wait_for_saves(140)
     authors, ages = zip(*list_ages(simulation), strict=True)

@@ -11,6 +11,7 @@ from tests.simulator import test_disk_images as image_cases
 from tests.simulator import test_ledger_sync as ledger_cases
 from tests.simulator import test_lookahead as lookahead_cases
 from tests.simulator import test_reads_across_recovery as read_cases
+from tests.simulator import test_removal_after_upgrade as upgrade_cases
 from tests.simulator import test_restores as cases
 from tests.simulator import test_unattended as fleet_cases
 
@@ -18,6 +19,9 @@ MAX_SCHEDULE_COUNT = 150
 FORK = ViolationError, "P4: the witnessed slot"
 STALE_READ = ViolationError, "P3: .* served step"
 OLD_ACCEPTORS = read_cases.test_returning_acceptors_confirm_no_read_of_the_old_generation
+ENROLMENT_IMAGES = (
+    image_cases.test_enrolment_images_of_a_majority_wait_for_the_member_that_has_the_saves
+)
 # Bugs that drawn schedules expose too rarely: the scripted case that must fail, and its error.
 DIRECTED_BUGS = {
     bugs.treat_restore_as_reboot: (
@@ -43,6 +47,16 @@ DIRECTED_BUGS = {
         "P1: .* does not name its store",
     ),
     bugs.skip_read_index: (read_cases.test_suspended_site_serves_no_stale_read, *STALE_READ),
+    bugs.ignore_reported_proposals: (
+        partial(upgrade_cases.test_upgrade_keeps_the_last_update_without_an_absent_member, False),
+        AssertionError,
+        "the last update is lost",
+    ),
+    bugs.start_again_without_one_member: (
+        partial(ENROLMENT_IMAGES, 14),
+        AssertionError,
+        "did not pause",
+    ),
     bugs.publish_without_delay: (
         fleet_cases.test_suspended_committee_confirms_no_read_after_its_successor_has_published,
         *STALE_READ,

@@ -63,6 +63,8 @@ class Checker:
         # Set from a conflict after too many unnoticed rollbacks until the next recovery.
         self.is_exempt = False
         self.exemption_count = 0
+        # Set by a test that corrupts updates, or an acceptor's check of them.
+        self.has_faulty_machine = False
         self._forked_generations: set[int] = set()
         # The boot id of the process in which each voter first signed.
         self._first_signers: dict[Voter, int] = {}
@@ -109,6 +111,8 @@ class Checker:
         elif event == "fork_detected":
             self._check_fork(host)
         elif event == "diff_rejected" and fields["cause"].startswith("slot"):
+            if self.has_faulty_machine:
+                return
             raise ViolationError(f"site {host.site} refused a valid update: {fields['cause']}")
         elif event == "message_rejected":
             raise ViolationError(f"site {host.site} rejected a peer's message: {fields['cause']}")

@@ -138,6 +138,9 @@ def _find_recovery_problem(simulation: Simulation, healthy: list[int], slot: int
 def _find_ledger_problem(simulation: Simulation, healthy: list[int], slot: int) -> str | None:
     """Every site must hold only chosen rows, and each provable row up to `slot` that any holds."""
     lineage, disks = simulation.checker.history.newest, simulation.machines
+    for site in healthy:
+        if not simulation.hosts[site].engine.replica.is_caught_up:
+            return f"site {site} has not caught up"
     members = list_members(simulation.manifest)
     if members == set(healthy) and list_memberships(lineage.records[-1], simulation.manifest) != [
         members

@@ -1,6 +1,6 @@
 """Checks the commit point against the bytes on the disks, and not against what the engines say."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import lru_cache
 
 import msgspec
@@ -74,8 +74,11 @@ class WitnessChecker:
             for record in (*records, *parents)
             for members in self._list_memberships(record)
         ]
-        # At the start of a generation all other members may be empty, and only the acceptors know.
-        limits += [get_required_vote_count(x.child_acceptors) for x in parents if x.is_founding]
+        # At the start of a generation, the acceptors decide if all other witnesses are erased too.
+        witnessed = [item for item in records if item.hash in self._history.witnessed_hashes]
+        disks = [machine.disk.synced_values for machine in self._machines]
+        if not any(self._is_witness(values, item) for values in disks for item in witnessed):
+            limits += [get_required_vote_count(x.child_acceptors) for x in parents if x.is_founding]
         return sum(self._has_forgotten(item, ranks) for item in self._machines) >= min(limits)
 
     def get_manifest(self, record: Record) -> Manifest:
@@ -93,24 +96,24 @@ class WitnessChecker:
         is_overwritten = acknowledged.generation > record.generation
         return is_overwritten or self._history.is_ancestor(record, acknowledged)
 
-    def _has_forgotten(self, machine: Machine, ranks: Iterable[Rank]) -> bool:
-        known_rank = self._get_known_rank({})
+    def _has_forgotten(self, machine: Machine, ranks: Collection[Rank]) -> bool:
+        known = self._list_known_ranks({})
         for damage in machine.damages:
-            known_rank = max(known_rank, self._get_known_rank(damage.erased_values))
-            restored_rank = self._get_known_rank(damage.restored_values)
-            if damage.is_hidden and any(restored_rank < rank <= known_rank for rank in ranks):
+            known = list(map(max, known, self._list_known_ranks(damage.erased_values)))
+            pairs = zip(self._list_known_ranks(damage.restored_values), known, strict=True)
+            if damage.is_hidden and any(old < rank <= new for old, new in pairs for rank in ranks):
                 return True
         return False
 
-    def _get_known_rank(self, values: Mapping[str, bytes]) -> Rank:
-        """Return the highest fence, promise, acknowledgment or vote in `values`."""
+    def _list_known_ranks(self, values: Mapping[str, bytes]) -> list[Rank]:
+        """Return the ranks of the fence, the promise, the acknowledgment and the vote."""
         manifest = self._manifests.get(values.get(MANIFEST_KEY, b""))
-        ranks = [(manifest.generation if manifest else 0, INITIAL_BALLOT, 0)]
+        promise = acknowledgment = vote = (0, INITIAL_BALLOT, 0)
         if WITNESS_KEY in values:
             state = decode_witness_state(values[WITNESS_KEY])
-            record = state.acknowledged.anchor
-            ranks += [record.rank, (record.generation, state.promised, 0)]
+            acknowledgment = state.acknowledged.anchor.rank
+            promise = acknowledgment[0], state.promised, 0
         if ACCEPTOR_KEY in values:
-            acceptor = msgspec.msgpack.decode(values[ACCEPTOR_KEY], type=AcceptorState)
-            ranks.append(acceptor.chain.tail.rank)
-        return max(ranks)
+            vote = msgspec.msgpack.decode(values[ACCEPTOR_KEY], type=AcceptorState).chain.tail.rank
+        fence = manifest.generation if manifest else 0, INITIAL_BALLOT, 0
+        return [fence, promise, acknowledgment, vote]
