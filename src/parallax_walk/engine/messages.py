@@ -182,6 +182,8 @@ class EvaluationReports(Message, frozen=True, tag=51):
     version: Version
     loss_source: str
     reports: list[EvaluationReport]
+    # Late reports of one verdict must not decide the next.
+    retry_count: int = 0
 
 
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(

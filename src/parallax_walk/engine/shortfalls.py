@@ -109,7 +109,9 @@ class _Census:
             has_removed_acceptor = not self._context.topology.get_view().members.issuperset(
                 dict(anchor.child_acceptors)
             )
-            if has_removed_acceptor and not self._writable <= self._witnesses:
+            possible_sites = self._witnesses | self._absent
+            has_quorum = quorums.has_replacement_quorum(self._memberships, possible_sites)
+            if has_removed_acceptor and not has_quorum:
                 reason = describe_needed_recovery(self._context, REMOVAL_EVENT)
                 return Shortfall(PauseCause.NEEDS_RECOVERY, reason)
             reason = "every site must answer to replace the acceptors"

@@ -46,10 +46,11 @@ LAST_TIMEOUT_COUNT = 4
 
 @dataclass(slots=True)
 class Evaluation:
-    """The state for one staged version and loss source."""
+    """The state for one verdict on a staged version."""
 
     version: Version
     loss_source: str
+    retry_count: int
     plan: EvaluationPlan
     started_at: float
     reports: dict[int, EvaluationReport] = field(default_factory=dict)
@@ -60,6 +61,10 @@ class Evaluation:
     # The inputs of the last ranking, and whether it selected this site.
     ranked_inputs: tuple[NetworkView, int] | None = None
     is_selected: bool = False
+
+
+def _get_key(item: Evaluation | EvaluationReports) -> tuple[Version, str, int]:
+    return item.version, item.loss_source, item.retry_count
 
 
 class Evaluations:
@@ -86,8 +91,8 @@ class Evaluations:
     ) -> list[EvaluationReport] | None:
         """Return the reports on `record.staged`, or None if it is worth waiting for more."""
         # A record can be built between the arrival of a manifest and the next poll.
-        current, key = self._current, (record.staged, self._get_loss_source())
-        if current is None or (current.version, current.loss_source) != key:
+        current, key = self._current, self._create_key(record)
+        if current is None or _get_key(current) != key:
             return None
         reports, times_s = list(current.reports.values()), current.arrival_times_s
         answer_count = sum(item.measurement is not None for item in reports)
@@ -123,16 +128,10 @@ class Evaluations:
     def poll(self) -> None:
         context, anchor, current = self._context, self._replica.anchor, self._current
         is_pending = is_verdict_pending(anchor) and self._replica.is_caught_up
-        key = (anchor.staged, self._get_loss_source()) if is_pending else None
-        if current is not None and key != (current.version, current.loss_source):
+        key = self._create_key(anchor) if is_pending else None
+        if current is not None and key != _get_key(current):
             if current.is_running:
                 context.host.evaluator.cancel_evaluation()
-            # The version may be evaluated again, and these reports must not decide that verdict.
-            self._received = {
-                site: message
-                for site, message in self._received.items()
-                if (message.version, message.loss_source) != (current.version, current.loss_source)
-            }
             self._current = current = None
             self.broadcast.set_message(None)
         if key is None:
@@ -148,6 +147,9 @@ class Evaluations:
         if self._should_evaluate(current):
             self._start_evaluation(current, anchor)
         self.broadcast.poll()
+
+    def _create_key(self, record: Record) -> tuple[Version, str, int]:
+        return record.staged, self._get_loss_source(), record.review.retry_count
 
     def _get_loss_source(self) -> str:
         if (manifest := self._context.manifest) is not self._manifest:
@@ -264,10 +266,7 @@ class Evaluations:
 
     def _merge_reports(self, message: EvaluationReports) -> None:
         current = self._current
-        if current and (message.version, message.loss_source) == (
-            current.version,
-            current.loss_source,
-        ):
+        if current and _get_key(message) == _get_key(current):
             self._add_reports(current, message.reports)
 
     def _add_reports(self, current: Evaluation, reports: list[EvaluationReport]) -> None:
@@ -287,6 +286,11 @@ class Evaluations:
                 if item.measurement and not item.measurement.abstention_cause
             ]
             self.broadcast.set_message(
-                EvaluationReports(current.version, current.loss_source, [*current.reports.values()])
+                EvaluationReports(
+                    current.version,
+                    current.loss_source,
+                    [*current.reports.values()],
+                    current.retry_count,
+                )
             )
             self._context.request_poll()
