@@ -103,7 +103,10 @@ def check_history(tmp_path, model, events):
         elif event == "restore":
             restore_backup(tmp_path, later_exports)
         elif event.startswith("remove"):
-            assert run_remove(tmp_path, *getattr(model, event)())["error"] is None
+            report = run_remove(tmp_path, *(arguments := getattr(model, event)()))
+            if report["unanswered"] and "revoke_link" in events:
+                report = run_remove(tmp_path, *arguments, "--moved-notes=other-patient")
+            assert report["error"] is None
         else:
             numbers, exports = set(model.survivors.values()), getattr(model, event)()
             # The hospital states each merge, so any other move is of a misfiled note.

@@ -3,12 +3,15 @@
 import pytest
 
 from tests.notes.note_files import (
+    encode_rows,
     read_all_notes,
     read_directory_bytes,
     run_data_command,
     run_remove,
+    run_unanswered,
 )
-from tests.notes.note_rows import VOID, prepare_rows, store_rows
+from tests.notes.note_rows import VOID, prepare_resources, prepare_rows, store_rows
+from tests.notes.test_retractions import build_version
 
 SNAPSHOT = ["--snapshot"]
 ROWS = [
@@ -87,3 +90,19 @@ def test_sources_show_their_contracts_and_policies(tmp_path):
     [source] = run_data_command("sources", tmp_path / "out")["sources"]
     assert (source["name"], source["columns"]["patient"]) == ("ward", "mrn")
     assert (source["moved_notes"], source["has_snapshot"]) == ("refile", True)
+
+
+def test_snapshot_keeps_a_note_that_has_become_a_draft(tmp_path):
+    store_rows(tmp_path, (1, 7, "a"), options=["--draft-status=unsigned"])
+    store_rows(tmp_path, (1, 7, "edited", "unsigned"), options=SNAPSHOT)
+    for status in ("final", "preliminary"):
+        documents = (build_version("b", 1, docStatus=status), build_version("c", 1, id="2"))
+        assert prepare_resources(tmp_path, *documents, options=SNAPSHOT)["error"] is None
+    assert read_all_notes(tmp_path) == ["a", "b", "c"]
+
+
+def test_large_source_does_not_hide_the_loss_of_a_small_one(tmp_path):
+    (tmp_path / "a.csv").write_bytes(encode_rows(("mrn", "note_id", "text"), *ROWS))
+    for name in ("letter.txt", "README.txt"):
+        report = run_unanswered(tmp_path, name, name.encode(), tmp_path / "a.csv", *SNAPSHOT)
+    assert "--allow-erasing 1" in report["error"]

@@ -31,6 +31,7 @@ LATEST_EXPORTS = {
     "nightly": "night.csv",
     "upgraded_nightly": "january.csv",
     "upgraded_decimal": "a.csv",
+    "renamed_column": "b.csv",
     "upgraded_short_binary_range": "a.parquet",
 }
 
@@ -49,13 +50,17 @@ def import_file(site, name, *options, content=None, output="out"):
 
 
 def test_every_unit_keeps_its_split_and_index(sites):
+    def read_texts(site):
+        splits = read_units(site).items()
+        return {split: [frozenset(map(str, unit)) for unit in units] for split, units in splits}
+
     for site in sites.values():
         status = run_data_command("status", site / "out")
         assert run_data_command("sources", site / "out")["sources"]
         assert NoteStore(site / "out").read_format_version() == 4
-        assert read_units(site) == read_expected_units(site)
+        assert read_texts(site) == read_expected_units(site)
         assert run_data_command("erase", site / "out") == status | {"error": None}
-        assert read_units(site) == read_expected_units(site)
+        assert read_texts(site) == read_expected_units(site)
 
 
 def test_nightly_job_needs_no_option_and_changes_nothing_when_repeated(sites):
@@ -166,6 +171,22 @@ def test_suspended_patient_stays_unused_until_an_answer(sites, answer, expected_
     assert "--moved-notes" in run_unanswered(site, "c.csv", content)["error"]
     import_file(site, "c.csv", *answer)
     assert list_units(site) == [["<c>"], *expected_units]
+
+
+@pytest.mark.parametrize("output", ["out", "new"])
+def test_examples_get_their_input_and_stay_removed(sites, output):
+    site = sites["instructions"]
+    (site / "b.csv").write_text("mrn,instruction,input,output\n1,Code?,<1>,J45\n")
+    assert run_remove(site, "--notes", site / "b.csv")["removed_count"] == 1
+    content = (site / "a.csv").read_bytes() + b"\n1,Code?,<other>,J45\n"
+    assert import_file(site, "a.csv", content=content, output=output)["withdrawn_count"] == 2
+    prompts = sorted(example.prompt for example in read_splits(site, output))
+    assert prompts == ["Code?\n\n<2>", "Code?\n\n<other>"]
+
+
+def test_later_export_still_amends_an_equal_version(sites):
+    content = b"mrn,note_id,text,changed\n2,3,<new>,1\n"
+    assert import_file(sites["misfiled"], "c.csv", content=content)["amended_count"] == 1
 
 
 def test_requests_keep_their_results(sites):

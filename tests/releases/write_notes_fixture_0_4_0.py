@@ -259,7 +259,7 @@ def write_site(directory, sources, commands):
         for split in ("training", "held_out")
     }
     store.close()
-    (directory / "expected.json").write_text(json.dumps(expected))
+    (directory / "expected.json").write_text(json.dumps(expected, default=str))
 
 
 if __name__ == "__main__":

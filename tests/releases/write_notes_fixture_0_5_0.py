@@ -121,6 +121,21 @@ SITES = {
             "remove out --patient=M4",
         ],
     ),
+    "instructions": (
+        {
+            "a.csv": ["mrn,instruction,input,output", *(f"{i},Code?,<{i}>,J45" for i in range(3))],
+            "removal.csv": ["mrn,instruction,input,output", "0,Code?,<0>,J45"],
+        },
+        [
+            "prepare a.csv -o out --prompt-column=instruction --completion-column=output "
+            "--ignore-other-columns",
+            "remove out --notes=removal.csv",
+        ],
+    ),
+    "renamed_column": (
+        {"a.csv": ["mrn,note_id,a", "1,1,<a>"], "b.csv": ["mrn,note_id,b", "1,2,<b>"]},
+        [f"prepare {name}.csv -o out --text-column={name}" for name in "ab"],
+    ),
     "upgraded_nightly": (
         {"january.csv": [HEADER, "101,1,signed,01052027,x,<January>"]},
         ["prepare january.csv -o out", "remove out --patient=110"],

@@ -98,7 +98,11 @@ def prepare_data(
     ] = None,
     conflicts: Annotated[
         Conflicts | None,
-        _create_answer("--conflicts", "Decides rows that may be older than their stored note."),
+        _create_answer(
+            "--conflicts",
+            "Decides rows that may be older than their stored note. The last two values are "
+            "remembered for the source, and apply to equal versions.",
+        ),
     ] = None,
     max_erased_count: Annotated[
         int,
@@ -281,10 +285,10 @@ def link_data(
     """State that two record numbers are one patient. If one is removed, both are erased."""
     options = RemovalOptions(config_file, earlier_id_type=earlier_id_type)
     report = link_patients(directory, patient_ids, not is_different, options)
-    lines = [f"The numbers are {'two patients' if is_different else 'one patient'}."]
+    lines = [f"The numbers are {'two patients' if is_different else 'one patient'}.", *report.hints]
     if report.removed_count:
         lines.append(f"Removed, because they are withdrawn: {report.removed_count:,}.")
-    _print_result(directory, lines, {"removed_count": report.removed_count}, report.error, as_json)
+    _print_result(directory, lines, asdict(report), report.error, as_json)
 
 
 @data_app.command("erase")

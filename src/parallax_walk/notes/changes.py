@@ -29,6 +29,8 @@ class ImportRefusedError(ParallaxError):
 class Action(IntEnum):
     """Of two changes of one note with equal intervals, the greater action prevails."""
 
+    # It changes nothing, but shows a snapshot that the note still exists.
+    DRAFT = -1
     # The note is current, but the source has no usable text for it.
     UNREADABLE = 0
     UPSERT = 1
@@ -57,6 +59,10 @@ class Change(msgspec.Struct, gc=False):
     position: str = ""
     # As release 0.4.0 stored `text`, if that differs.
     earlier_text: bytes | None = None
+    # As releases up to 0.5.0 stored an instruction row. Several rows may have had this one form.
+    text_without_input: bytes | None = None
+    # Whether a delimited file ends in this row, without a line break.
+    is_unterminated: bool = False
 
 
 class Link(msgspec.Struct, gc=False):

@@ -18,6 +18,7 @@ from parallax_walk.notes.migrations.entries import build_folded_entry
 from parallax_walk.notes.readers.run import SourceReader
 from parallax_walk.notes.site_store import complete_command, open_command
 from parallax_walk.notes.store.sources import Source, list_contracts, read_sources
+from parallax_walk.notes.store.tables import NoteTables
 from parallax_walk.notes.store.writer import StoreWriter
 from parallax_walk.notes.withdrawals import requests, restores
 from parallax_walk.notes.withdrawals.entries import Kind
@@ -32,8 +33,12 @@ _UNKNOWN_SITE_HINT = (
     "No node.toml was found, so the removal holds only for the notes directories beside that list. "
     "Before the site uses another, repeat the command with --config naming its node.toml."
 )
+_BOTH_WITHDRAWN_HINT = (
+    "Both numbers are removed, which --different does not undo. If one is removed by mistake, pass "
+    "--different, and then import its notes with `parallax data prepare --restore-withdrawn`."
+)
 _QUESTION = (
-    "not complete: {}. Each has shared a note with another record number, or an earlier release "
+    "not complete: {}. Each has shared a note or a link with another number, or an earlier release "
     "merged it with one, and no link says whether they are one patient. The notes in doubt are "
     "withheld, and not erased. Repeat the request with --moved-notes same-patient to erase them, "
     "or with --moved-notes other-patient to use them again. If an earlier release merged two "
@@ -85,6 +90,8 @@ def remove_notes(
         withdrawals, sources = patients.withdrawals, read_sources(patients.tables.writer)
         numbers = [_convert_number(earlier_digests, patient_id) for patient_id in patient_ids]
         prefix = _select_prefix(sources, options) if note_ids else ""
+        if not (prefix or options.source_name):
+            _check_other_prefixes(patients.tables, sources, note_ids)
         keys = [Change("", Action.DELETE, add_prefix(prefix, item), None, b"") for item in note_ids]
         records = (
             row for reader in readers for row in reader.read_records(list_contracts(sources))
@@ -133,6 +140,8 @@ def link_patients(
                 "--different for the pair of numbers that was linked by mistake"
             )
         patients.erase_withdrawn_patients(Kind.PATIENT_NOTE_ID)
+        if all(withdrawals.is_withdrawn((Kind.PATIENT, number)) for number in (patient, other)):
+            report.hints.append(_BOTH_WITHDRAWN_HINT)
     return report
 
 
@@ -171,6 +180,19 @@ def _select_prefix(sources: dict[str, Source], options: RemovalOptions) -> str:
     raise ConfigurationError(
         f"--source {options.source_name!r} is unknown; `parallax data sources` lists the sources"
     )
+
+
+def _check_other_prefixes(
+    tables: NoteTables, sources: dict[str, Source], note_ids: Sequence[str]
+) -> None:
+    for source in (source for source in sources.values() if source.key_prefix):
+        for note_id in note_ids:
+            digest = tables.key.digest_note_id(add_prefix(source.key_prefix, note_id))
+            if tables.find_note("id_digest = ?", digest):
+                raise ConfigurationError(
+                    f"nothing was changed, because source {source.name!r} has such a --note-id "
+                    f"under its prefix; pass --source with one of {', '.join(sources)}"
+                )
 
 
 def _withdraw_patients(

@@ -10,9 +10,9 @@ from parallax_walk.notes.merge.rule import Changes, Head
 from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID
 
 _IDENTIFIER_REMEDY = (
-    "pass --trust-note-ids if it is the same note, --note-id-prefix NAME if this export numbers "
-    "its notes separately, or --note-id-column '' with --replace-answers if the column does not "
-    "identify a note"
+    "pass --trust-note-ids if it is the same note, a new source's --note-id-prefix NAME if this "
+    "export numbers its notes separately, or --note-id-column '' with --replace-answers if the "
+    "column does not identify a note"
 )
 # Returns one digest for all numbers of a patient.
 FindPatient = Callable[[bytes], bytes]
@@ -40,7 +40,8 @@ class Conflict(Enum):
     WITH_STORED = (
         "a stored note has another text or patient, and no version shows that this row is later. "
         "It may be from an older export; pass --conflicts keep-stored or --conflicts use-new. "
-        "Versions such as 1.9 and 1.10 need --version-format dotted or decimal"
+        "If a later export may amend a note under the same version, pass --conflicts later-run "
+        "once. Versions such as 1.9 and 1.10 need --version-format dotted or decimal"
     )
     WITH_DELETION = (
         "no version shows whether a note was deleted before or after this change; pass "
@@ -53,7 +54,11 @@ class Conflict(Enum):
     UNREADABLE = (
         "a note with an earlier text has no usable text in this export; correct the export, erase "
         "the note with `parallax data remove --note-id`, or keep the earlier text with "
-        "--skip-bad-rows"
+        "--skip-bad-rows and without --snapshot"
+    )
+    UNTERMINATED = (
+        "the file ends without a line break in a row that shortens a stored note; export it again, "
+        "or append a line break if it is complete"
     )
     RETRACTION_WITHOUT_KEY = (
         "a retraction without an identifier has the text of a note that has one; export it with "
@@ -72,17 +77,25 @@ def find_key_conflict(changes: Changes, find_patient: FindPatient) -> Conflict |
         unknown = (h for h in versions if h in changes.stored or h.text_digest not in known_texts)
         if len({graph.find_root(head.text_digest) for head in unknown}) > 1:
             return Conflict.REUSED_KEY
-    stored = [head for head in changes.stored if head.is_live]
+    return None
+
+
+def list_other_sources(changes: Changes, find_patient: FindPatient) -> set[int]:
+    """Return the sources that have stored this key, if the run's source changes their note."""
+    stored = [
+        head for head in changes.stored if head.is_live or head.source_id != EARLIER_SOURCE_ID
+    ]
     source_ids = {head.source_id for head in stored}
-    for change in new_changes if stored else ():
+    texts = {payload[1] for payload in (*stored, *changes.history)}
+    for change in changes.incoming:
         if change.source_id in source_ids or change.action == Action.UNREADABLE:
             continue
-        is_same_note = any(change.text_digest == head.text_digest for head in stored)
+        is_same_note = change.text_digest in texts or not any(h.is_live for h in (change, *stored))
         if source_ids == {EARLIER_SOURCE_ID} and change.patient:
             is_same_note |= find_patient(change.patient) in {find_patient(h[0]) for h in stored}
         if not is_same_note:
-            return Conflict.OTHER_SOURCE
-    return None
+            return source_ids
+    return set()
 
 
 def resolve_heads(
@@ -107,6 +120,6 @@ def resolve_heads(
     if not is_consistent(new := new.intersection(changes.incoming)):
         if not stored or options.conflicts != Conflicts.KEEP_STORED:
             return Conflict.WITHIN_RUN
-    elif new and options.conflicts is None:
+    elif new and options.conflicts not in (Conflicts.KEEP_STORED, Conflicts.USE_NEW):
         return Conflict.WITH_STORED
     return new if new and options.conflicts == Conflicts.USE_NEW else stored

@@ -61,6 +61,8 @@ def add_listed_pairs(patients: Patients, entries: list[Entry]) -> None:
             key, owner = value[:DIGEST_BYTES], value[DIGEST_BYTES:]
             for (patient,) in patients.tables.execute(f"{query} WHERE id_digest = ?1", (key,)):
                 patients.add_pair(patient, owner, Cause.KEY)
+        elif kind == Kind.DOUBTFUL_PAIR:
+            patients.add_pair(value[:DIGEST_BYTES], value[DIGEST_BYTES:], Cause.KEY)
         elif kind == Kind.TEXT_OF_PATIENT:
             texts.add((value[:KEY_BYTES], 0))
     _add_text_pairs(patients, texts)

@@ -17,30 +17,28 @@ def check_erased_share(
     tables: NoteTables,
     source_ids: Set[int],
     counts: MergeCounts,
-    retired_count: int,
+    absent_counts: dict[int, int],
     max_erased_count: int,
 ) -> None:
-    """Call it after the changes. `retired_count` of the absent notes have no known source."""
+    """Call it after the changes. `absent_counts` has what a snapshot has erased, by source."""
     erased_count = counts.retracted_count + counts.absent_count + counts.removed_count
     lost_count = erased_count + counts.shortened_count
     if lost_count <= max_erased_count:
         return
-    # Counting stops as soon as the share is known to be usual.
     previous_count = counts.retracted_count + counts.absent_count - counts.added_count
-    previous_count += tables.writer.read_integer(
-        f"""SELECT count(*) FROM (SELECT 1 FROM heads WHERE action IN {LIVE_ACTIONS}
-        AND source_id IN {(EARLIER_SOURCE_ID, EARLIER_SOURCE_ID, *source_ids)} LIMIT ?)""",
-        round(lost_count / MAX_USUAL_SHARE) + counts.added_count,
+    previous_count += _count_notes(
+        tables, {EARLIER_SOURCE_ID, *source_ids}, lost_count, counts.added_count
     )
     repeated_count = counts.duplicate_count + counts.amended_count
-    if retired_count:
+    if retired_count := absent_counts.get(EARLIER_SOURCE_ID):
         cause = f"{retired_count:,} of them are from an earlier release, and of an unknown source"
     elif counts.truncated_count >= max(MIN_UNUSUAL_COUNT, MAX_USUAL_SHARE * repeated_count):
         cause = f"{counts.truncated_count:,} texts are the start of the stored one, as if truncated"
-    elif lost_count > MAX_USUAL_SHARE * previous_count and (
-        lost_count >= MIN_UNUSUAL_COUNT or counts.absent_count
+    elif (lost_count >= MIN_UNUSUAL_COUNT and lost_count > MAX_USUAL_SHARE * previous_count) or any(
+        count > MAX_USUAL_SHARE * (count + _count_notes(tables, {source_id}, count, 0))
+        for source_id, count in absent_counts.items()
     ):
-        cause = f"that is more than {MAX_USUAL_SHARE:.0%} of the notes of its sources"
+        cause = f"that is more than {MAX_USUAL_SHARE:.0%} of a source's notes"
     else:
         return
     raise ImportRefusedError(
@@ -48,4 +46,15 @@ def check_erased_share(
         f"nothing was changed, because the run would erase {erased_count:,} stored note(s) and "
         f"shorten {counts.shortened_count:,}: {cause}. If the export is complete and correct, "
         f"repeat the run with --allow-erasing {lost_count}",
+    )
+
+
+def _count_notes(
+    tables: NoteTables, source_ids: Set[int], lost_count: int, added_count: int
+) -> int:
+    """Counting stops as soon as `lost_count` is known to be a usual share."""
+    return tables.writer.read_integer(
+        f"""SELECT count(*) FROM (SELECT 1 FROM heads WHERE action IN {LIVE_ACTIONS}
+        AND source_id IN ({", ".join(map(str, source_ids))}) LIMIT ?)""",
+        round(lost_count / MAX_USUAL_SHARE) + added_count,
     )

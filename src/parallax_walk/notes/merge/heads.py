@@ -10,14 +10,19 @@ from collections.abc import Iterable
 
 from parallax_walk.notes.changes import FINAL_VERSION, NO_VERSION, Action, encode_time_version
 from parallax_walk.notes.merge import rule
-from parallax_walk.notes.merge.conflicts import Conflict, find_key_conflict, resolve_heads
+from parallax_walk.notes.merge.conflicts import (
+    Conflict,
+    find_key_conflict,
+    list_other_sources,
+    resolve_heads,
+)
 from parallax_walk.notes.merge.options import MergeOptions
 from parallax_walk.notes.merge.patients import Cause
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION, Changes, Head
 from parallax_walk.notes.merge.staging import HEAD_COLUMNS, Row, Stage
 from parallax_walk.notes.migrations.versions import convert_heads
 from parallax_walk.notes.readers.report import MAX_LISTED_PROBLEM_COUNT
-from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID, Source
+from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID, Source, write_source
 from parallax_walk.notes.store.tables import NoteTables
 
 _STAGED_COLUMNS = ", ".join(f"staged.{name}" for name in HEAD_COLUMNS.split(", "))
@@ -126,8 +131,8 @@ class HeadMerger:
         source = self._stage.get_source(rows[0].change.source_id)
         if self._has_other_prefix(source, changes):
             heads = Conflict.OTHER_PREFIX
-        elif heads is not Conflict.WITHIN_RUN and not source.policy.trusts_note_ids:
-            heads = find_key_conflict(changes, find_patient) or heads
+        elif heads is not Conflict.WITHIN_RUN:
+            heads = self._find_identity_conflict(source, changes) or heads
         if isinstance(heads, Conflict):
             new_ids = (row_ids[head] for head in candidates.difference(changes.stored))
             self._conflicts.add_conflict(heads, max(new_ids, default=rows[-1].row_id))
@@ -155,6 +160,21 @@ class HeadMerger:
         if any(head.is_deletion for head in changes.stored):
             new_heads = {head for head in new_heads if head.is_live}
         self._mark_rows(rows, row_ids, heads, new_heads)
+
+    def _find_identity_conflict(self, source: Source, changes: Changes) -> Conflict | None:
+        """A remembered --trust-note-ids covers only the other sources for which it was given."""
+        policy, find_patient = source.policy, self._patients.find_unit_root
+        source_ids = list_other_sources(changes, find_patient)
+        if not policy.trusts_note_ids:
+            return Conflict.OTHER_SOURCE if source_ids else find_key_conflict(changes, find_patient)
+        for other in map(self._stage.get_source, source_ids - {EARLIER_SOURCE_ID}):
+            if other.name in policy.shared_sources or source.name in other.policy.shared_sources:
+                continue
+            if not self._options.trusts_note_ids:
+                return Conflict.OTHER_SOURCE
+            policy.shared_sources.add(other.name)
+            write_source(self._tables.writer, source)
+        return None
 
     def _has_other_prefix(self, source: Source, changes: Changes) -> bool:
         """The identifier 17 under the prefix R has the key of another source's R17."""
@@ -184,7 +204,14 @@ class HeadMerger:
             execute("DELETE FROM resolutions WHERE key = ?", (key,))
         digests = execute("SELECT digest FROM resolutions WHERE key = ?", (key,))
         has_versions = bool(source.contract and source.contract.version_scale)
-        changes = Changes(stored, incoming, history, {item for (item,) in digests}, has_versions)
+        changes = Changes(
+            stored,
+            incoming,
+            history,
+            {item for (item,) in digests},
+            has_versions,
+            source.policy.has_ordered_runs,
+        )
         row_ids = {
             rule.bound_deletion(row.change, changes, self._import_version): row.row_id
             for row in rows

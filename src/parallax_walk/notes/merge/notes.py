@@ -155,6 +155,8 @@ class NoteUpdater:
             self._conflicts.add_conflict(Conflict.OTHER_TYPE, row.row_id)
         start = text[: max(_MIN_TRUNCATED_BYTES, len(text) - _TRUNCATION_MARK_BYTES)]
         is_truncated = len(text) < len(stored_text) and stored_text.startswith(start)
+        if is_truncated and row.row_id in self._stage.unterminated_row_ids:
+            self._conflicts.add_conflict(Conflict.UNTERMINATED, row.row_id)
         self._counts.amended_count += 1
         self._counts.truncated_count += is_truncated
         self._counts.shortened_count += is_truncated or 2 * len(text) < len(stored_text)

@@ -19,6 +19,9 @@ class DeletedNotes(StrEnum):
 class Conflicts(StrEnum):
     KEEP_STORED = "keep-stored"
     USE_NEW = "use-new"
+    # The policies for equal versions, which the source remembers.
+    LATER_RUN = "later-run"
+    ASK = "ask"
 
 
 @dataclass(frozen=True)

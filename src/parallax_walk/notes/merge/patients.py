@@ -29,6 +29,8 @@ class Cause(StrEnum):
     TEXTS = "texts"
     # One text of a withdrawn patient.
     TEXT = "text"
+    # A source has linked the two, and no longer does. Only a removal asks about it.
+    FORMER_LINK = "former link"
     # An earlier release has merged the two. They remain one unit until an answer denies that.
     EARLIER_MERGE = "earlier merge"
 
@@ -123,6 +125,8 @@ class Patients:
 
     def list_questions(self) -> list[Question]:
         pairs = [Pair(*row) for row in self.tables.execute("SELECT * FROM pairs")]
+        links = self.tables.execute("SELECT patient, other FROM links WHERE patient != other")
+        pairs += [Pair(min(link), max(link), Cause.FORMER_LINK) for link in links]
         edges = {
             pair: (self.find_root(pair.patient), self.find_root(pair.other))
             for pair in pairs

@@ -1,5 +1,8 @@
 """Applies a run's answers about pairs of record numbers, and refuses the run if one is missing."""
 
+from collections import Counter
+
+from parallax_walk.notes.merge.guards import MIN_UNUSUAL_COUNT
 from parallax_walk.notes.merge.options import MergeOptions, SamePatient
 from parallax_walk.notes.merge.patients import Cause, Pair, Question
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS
@@ -24,6 +27,24 @@ _REASONS = {
     ),
 }
 _SINGLE_ANSWER = ". The option decides all these cases, and `parallax data link` decides one"
+
+
+def check_placeholders(stage: Stage, options: MergeOptions) -> None:
+    """A faulty export may give many patients one number. No policy decides that."""
+    pairs = {pair: row_id for pair, row_id in stage.patients.new_pairs.items() if row_id}
+    numbers = Counter(
+        n for pair in pairs if stage.patients.is_undecided(pair[:2]) for n in pair[:2]
+    )
+    is_answered = options.moved_notes and not options.moved_notes.is_policy
+    for number, count in numbers.most_common(1):
+        if count >= MIN_UNUSUAL_COUNT and not is_answered:
+            raise stage.create_refusal(
+                [next(row_id for pair, row_id in pairs.items() if number in pair)],
+                count,
+                f"notes have moved between one record number and {count:,} others; correct the "
+                "export if it is a placeholder, or else pass --moved-notes other-patient or "
+                "same-patient",
+            )
 
 
 def apply_policies(stage: Stage) -> None:

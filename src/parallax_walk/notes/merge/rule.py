@@ -11,7 +11,7 @@ from typing import NamedTuple
 import msgspec
 from blake3 import blake3
 
-from parallax_walk.notes.changes import FINAL_VERSION, NO_VERSION, Action
+from parallax_walk.notes.changes import FILE_NAME_TYPE, FINAL_VERSION, NO_VERSION, Action
 from parallax_walk.notes.digests import DIGEST_BYTES
 
 # A type of its own, so it is ordered with no version that a source states.
@@ -52,6 +52,8 @@ class Changes(NamedTuple):
     resolutions: Set[bytes] = frozenset()
     # Whether the source declares versions. Otherwise its deletions are final.
     has_versions: bool = True
+    # Whether the source declares that a later run amends an equal version.
+    has_ordered_runs: bool = False
 
 
 def is_before(version: bytes, other: bytes) -> bool:
@@ -111,7 +113,9 @@ def digest_resolution(loser: Head, winner: Head) -> bytes:
 
 def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
     if is_before(head.max_version, other.min_version):
-        return True
+        # Two runs may name their files relative to different directories.
+        is_doubtful = other.min_version.startswith(FILE_NAME_TYPE) and other not in changes.incoming
+        return not is_doubtful or (head.is_live and _is_known(head, changes.history))
     is_from_earlier_run = head not in changes.incoming and other in changes.incoming
     has_equal_version = head[3:5] == other[3:5]
     if head.action == Action.UNREADABLE:
@@ -133,7 +137,8 @@ def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
             b"",
             head.patient,
         )
-        return head.is_live and has_equal_version and is_moved and is_replaced
+        is_amended = changes.has_ordered_runs and head.text_digest != other.text_digest
+        return head.is_live and has_equal_version and is_replaced and (is_moved or is_amended)
     if other.is_deletion:
         return other.min_version != UNKNOWN_VERSION and not _may_follow(head, other, changes)
     if other.max_version:

@@ -8,8 +8,8 @@ from parallax_walk.notes.merge.evidence import add_staged_pairs
 from parallax_walk.notes.merge.guards import check_erased_share
 from parallax_walk.notes.merge.heads import ConflictList, HeadMerger, invalidate_versions
 from parallax_walk.notes.merge.notes import NoteUpdater
-from parallax_walk.notes.merge.options import MergeCounts, MergeOptions
-from parallax_walk.notes.merge.questions import apply_policies, settle_questions
+from parallax_walk.notes.merge.options import Conflicts, MergeCounts, MergeOptions
+from parallax_walk.notes.merge.questions import apply_policies, check_placeholders, settle_questions
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS
 from parallax_walk.notes.merge.staging import Stage
 from parallax_walk.notes.migrations.sources import check_inherited_sources
@@ -32,6 +32,8 @@ def update_sources(
                 invalidate_versions(stage.tables, source_id, bool(contract.version_scale))
         if options.moved_notes and options.moved_notes.is_policy:
             policy.moved_notes = options.moved_notes
+        if options.conflicts in (Conflicts.LATER_RUN, Conflicts.ASK):
+            policy.has_ordered_runs = options.conflicts == Conflicts.LATER_RUN
         policy.trusts_note_ids |= options.trusts_note_ids
         policy.has_snapshot |= options.is_snapshot
         source.contract = contract
@@ -66,12 +68,14 @@ def merge_run(
     )
     updater.apply_current_rows()
     conflicts.raise_first()
-    retired_count = 0
+    absent_counts = {}
     if options.is_snapshot:
-        retired_count = _retire_earlier_notes(stage, notices)
-        counts.absent_count = retired_count + snapshots.delete_absent_notes(tables, source_ids)
+        absent_counts[EARLIER_SOURCE_ID] = _retire_earlier_notes(stage, notices)
+        absent_counts |= {item: snapshots.delete_absent_notes(tables, item) for item in source_ids}
+        counts.absent_count = sum(absent_counts.values())
 
     add_staged_pairs(patients)
+    check_placeholders(stage, options)
     apply_policies(stage)
     settle_questions(stage, options)
     if options.restores_withdrawn:
@@ -85,7 +89,7 @@ def merge_run(
     ) - (counts.added_count + counts.amended_count + counts.outdated_count + counts.withdrawn_count)
     counts.removed_count = patients.withdrawals.removed_count - listed_count
     check_inherited_sources(tables, sources if counts.added_count else [])
-    check_erased_share(tables, source_ids, counts, retired_count, options.max_erased_count)
+    check_erased_share(tables, source_ids, counts, absent_counts, options.max_erased_count)
     counts.removed_count += listed_count
     counts.merged_patient_count = patients.merged_count
     return counts
@@ -101,7 +105,7 @@ def _retire_earlier_notes(stage: Stage, notices: list[str]) -> int:
         and (source.contract.columns or not source.contract.is_draft)
     ]
     if not names:
-        return snapshots.delete_absent_notes(stage.tables, {EARLIER_SOURCE_ID})
+        return snapshots.delete_absent_notes(stage.tables, EARLIER_SOURCE_ID)
     if snapshots.has_absent_notes(stage.tables, EARLIER_SOURCE_ID):
         notices.append(
             "The notes of an earlier release that no export has named stay until these sources "

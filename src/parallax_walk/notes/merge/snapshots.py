@@ -1,7 +1,5 @@
 """Deletes the notes that a full export of their source no longer has."""
 
-from collections.abc import Set
-
 from parallax_walk.notes.changes import Action
 from parallax_walk.notes.digests import DIGEST_BYTES
 from parallax_walk.notes.merge.heads import read_heads, write_heads
@@ -9,22 +7,22 @@ from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION, get_ne
 from parallax_walk.notes.store.tables import IS_UNIDENTIFIED_TEXT, NoteTables
 
 _SELECT_ABSENT_KEYS = f"""
-SELECT DISTINCT key FROM heads WHERE source_id IN ({{}}) AND action IN {LIVE_ACTIONS}
-    AND NOT EXISTS (SELECT 1 FROM staged WHERE key = heads.key)"""
+SELECT DISTINCT key FROM heads WHERE source_id = {{}} AND action IN {LIVE_ACTIONS}
+    AND NOT EXISTS (SELECT 1 FROM staged WHERE key = heads.key) AND key NOT IN draft_keys"""
 
 
 def has_absent_notes(tables: NoteTables, source_id: int) -> bool:
     return tables.execute(_SELECT_ABSENT_KEYS.format(source_id)).fetchone() is not None
 
 
-def delete_absent_notes(tables: NoteTables, source_ids: Set[int]) -> int:
+def delete_absent_notes(tables: NoteTables, source_id: int) -> int:
     """Return the number of deleted notes. A note that another source has too stays."""
     deleted_count = tables.deleted_count
-    query = _SELECT_ABSENT_KEYS.format(", ".join(map(str, source_ids)))
+    query = _SELECT_ABSENT_KEYS.format(source_id)
     tables.execute(f"CREATE TEMPORARY TABLE absent AS {query}")
     for (key,) in tables.execute("SELECT key FROM absent"):
         stored = read_heads(tables, key)
-        heads = {head for head in stored if head.source_id not in source_ids}
+        heads = {head for head in stored if head.source_id != source_id}
         if len(key) == DIGEST_BYTES and not heads:
             # A later version follows this deletion, and the same version conflicts with it.
             latest = max(stored, key=lambda head: head.max_version)

@@ -2,6 +2,7 @@
 
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
 from parallax_walk.notes.merge.patients import Patients
+from parallax_walk.notes.withdrawals.entries import Kind
 
 # With fewer, a held-out loss is mostly the variation between units.
 MIN_HELD_OUT_UNIT_COUNT = 32
@@ -24,9 +25,13 @@ SELECT count(*), total(is_held_out) FROM units WHERE is_patient AND successor_id
 
 def publish_notes(patients: Patients, held_out_fraction: float = DEFAULT_HELD_OUT_FRACTION) -> int:
     """End a transaction's changes. Return how many of the changed notes are withheld."""
-    tables = patients.tables
-    doubtful = (item.unit_ids for item in patients.list_questions() if item.withdrawn_numbers)
-    tables.suspend_units(set().union(*doubtful))
+    tables, withdrawals = patients.tables, patients.withdrawals
+    questions = [item for item in patients.list_questions() if item.withdrawn_numbers]
+    tables.suspend_units({unit_id for question in questions for unit_id in question.unit_ids})
+    pairs = (pair[:2] for question in questions for pair in question.pairs)
+    withdrawals.record_entries(
+        (Kind.DOUBTFUL_PAIR, withdrawals.encode_pair(*pair)) for pair in pairs
+    )
     tables.mark_added_notes()
     tables.execute(_INHERIT_TEXT_SPLITS)
     _inherit_splits(patients, held_out_fraction)

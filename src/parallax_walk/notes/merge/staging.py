@@ -5,7 +5,7 @@ import itertools
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from parallax_walk.notes.changes import Change, ImportRefusedError, Link
+from parallax_walk.notes.changes import Action, Change, ImportRefusedError, Link
 from parallax_walk.notes.digests import (
     DIGEST_BYTES,
     KEY_BYTES,
@@ -17,7 +17,11 @@ from parallax_walk.notes.digests import (
 from parallax_walk.notes.merge.patients import Cause, Patients
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS, Head
 from parallax_walk.notes.migrations.digests import EarlierDigests
-from parallax_walk.notes.migrations.texts import restore_other_forms, select_text_hash
+from parallax_walk.notes.migrations.texts import (
+    add_dropped_input,
+    restore_other_forms,
+    select_text_hash,
+)
 from parallax_walk.notes.store.sources import Source, add_source
 from parallax_walk.notes.withdrawals.entries import SPLIT_KINDS, format_entry_test
 
@@ -28,6 +32,7 @@ _TABLES = (
     f"""staged (row_id INTEGER PRIMARY KEY, key, patient, text_digest, action,
         min_version, max_version, source_id, text_split, file_index, position, text_value,
         id_digest AS (iif(length(key) = {DIGEST_BYTES}, key, NULL)))""",
+    "draft_keys (key PRIMARY KEY) WITHOUT ROWID",
     "staged_texts (row_id INTEGER PRIMARY KEY, text)",
 )
 HEAD_COLUMNS = "key, patient, text_digest, action, min_version, max_version, source_id"
@@ -71,6 +76,7 @@ class Stage:
         self._register_patient = functools.lru_cache(_CACHED_PATIENT_COUNT, True)(self._add_patient)
         self._no_patient = self.tables.key.digest_patient_id("")
         self._file_indices: dict[str, int] = {}
+        self.unterminated_row_ids: set[int] = set()
         # The links that have shown a pair.
         self._links: dict[int, Link] = {}
         for table in _TABLES:
@@ -78,13 +84,21 @@ class Stage:
 
     def add_records(self, records: Iterable[Change | Link], restores_withdrawn: bool) -> None:
         batch: dict[int, Change] = {}
-        batch_bytes = 0
+        batch_bytes, draft_action = 0, Action.DRAFT
         for row_id, record in enumerate(self._earlier_digests.convert_records(records), 1):
             if isinstance(record, Link):
                 self._add_link(row_id, record)
                 continue
+            if record.action is draft_action:
+                digest = self.tables.key.digest_note_id(record.key or "")
+                self.tables.execute("INSERT OR IGNORE INTO draft_keys VALUES (?)", (digest,))
+                continue
+            if record.text_without_input:
+                add_dropped_input(self.patients.withdrawals, record)
             if restores_withdrawn and record.action in LIVE_ACTIONS:
                 restore_other_forms(self.patients.withdrawals, record)
+            if record.is_unterminated:
+                self.unterminated_row_ids.add(row_id)
             batch[row_id] = record
             batch_bytes += _ROW_BYTES + len(record.text)
             if batch_bytes > _BATCH_BYTES:

@@ -60,7 +60,9 @@ def convert_answers(data: bytes, format_version: int, had_only_patients: bool) -
         if source.key.names:
             _apply_table(contract, source.key, answers.tables)
         others = [item for item in contracts if (item.kind, item.key_prefix) == (kind, prefix)]
-        if not any(_merge_contract(other, contract) for other in others):
+        if not any(
+            _merge_contract(other, contract) or _is_renamed(contract, other) for other in others
+        ):
             contract.name += f"-{len(others) + 1}" if others else ""
             contracts.append(contract)
     for kind in (SourceKind.TABLE, SourceKind.FHIR) if had_only_patients else ():
@@ -141,6 +143,13 @@ def _apply_table(contract: Contract, key: _SourceKey, tables: list[_Table]) -> N
     blank_names = [""] * table.unnamed_column_count
     contract.ignored_columns = ignored_columns.union(blank_names)
     contract.headers = [sorted([*key.names, *blank_names])]
+
+
+def _is_renamed(contract: Contract, later: Contract) -> bool:
+    """Whether only one role's name differs. An export with the earlier name is then refused."""
+    roles = [role for role, name in contract.columns.items() if later.columns.get(role) != name]
+    has_same_roles = contract.columns.keys() == later.columns.keys()
+    return len(roles) == 1 and has_same_roles and contract.ignored_columns == later.ignored_columns
 
 
 def _merge_contract(contract: Contract, other: Contract) -> bool:

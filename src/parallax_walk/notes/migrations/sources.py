@@ -30,7 +30,9 @@ def convert_sources(writer: StoreWriter, format_version: int) -> None:
     for source_id, contract in enumerate(contracts, 1):
         is_trusted = (contract.kind == SourceKind.TABLE, contract.key_prefix) in trusted
         is_trusted |= answers.get("trusts_note_ids", False) and len(answers["tables"]) < 2
-        policy = Policy(trusts_note_ids=is_trusted, earlier_format_version=format_version)
+        policy = Policy(
+            trusts_note_ids=is_trusted, has_ordered_runs=True, earlier_format_version=format_version
+        )
         write_source(writer, Source(source_id, contract.name, contract, policy))
     writer.execute("DELETE FROM settings WHERE name = 'answers'")
     writer.write_setting(_FORMAT_SETTING, format_version)

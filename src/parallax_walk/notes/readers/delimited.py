@@ -73,6 +73,8 @@ def read_delimited(stream: IO[bytes], file: SourceFile) -> Iterator[Row]:
             if partitions:
                 fields[column_count:] = partitions.values()
             row = row or read_values(position, fields, layout, source)
+            if last_line[-1] not in '"\n' and isinstance(row, SourceNote):
+                row.is_unterminated = True
         yield row
     if last_line.endswith("\n"):
         source.match_property("final line break", "present")

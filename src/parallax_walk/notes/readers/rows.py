@@ -54,6 +54,8 @@ class SourceNote(msgspec.Struct, gc=False):
     line_number: int | None = None
     # The form of `note` under whose digest release 0.4.0 stored or withdrew it.
     earlier_note: Note | None = None
+    note_without_input: Note | None = None
+    is_unterminated: bool = False
 
     @property
     def is_deletion(self) -> bool:

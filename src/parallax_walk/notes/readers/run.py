@@ -168,6 +168,12 @@ class SourceReader:
                     f"{format_option(role)}, or add the field to one object if it is null in all"
                 )
                 self._record_problem(str(self._files[0][0]), "file", reason)
+            for role in sorted(self._sources.list_ignored_roles(source.contract)):
+                reason = (
+                    f"this run would ignore the {role} column of another source; pass "
+                    f"{format_option(role)} NAME, or {format_option(role)} '' if it has none"
+                )
+                self._record_problem(str(self._files[0][0]), "file", reason)
             for name in sorted(source.unnamed_fields - source.fields_beside_status):
                 if name in self._fields_without_status:
                     reason = (
@@ -195,7 +201,7 @@ class SourceReader:
             return self._convert_bad_row(file, row)
         if row.action is None:
             self.report.draft_count += 1
-            return None
+            return self._create_change(file, row, Action.DRAFT, b"") if row.note_id else None
         options, is_deletion = self._options, row.is_deletion
         text = clean_note(row, options.allows_markup or is_deletion)
         # A deletion or a removal must find an example that was stored without this check.
@@ -239,6 +245,8 @@ class SourceReader:
         is_fatal = row.is_uncertain and not options.skips_bad_rows
         remedy = "; --skip-bad-rows leaves such rows out" if is_fatal else ""
         self._record_problem(file, row.position, row.reason + remedy, is_fatal)
+        if note and note.note_id and note.action is None:
+            return self._create_change(file, note, Action.DRAFT, b"")
         if note and note.note_id and not (is_fatal or options.skips_bad_rows):
             return self._create_change(file, note, Action.UNREADABLE, b"")
         return None
@@ -252,6 +260,9 @@ class SourceReader:
         )
         if text and row.earlier_note:
             change.earlier_text = encode_note(row.earlier_note)
+        if text and row.note_without_input:
+            change.text_without_input = encode_note(row.note_without_input)
+        change.is_unterminated = row.is_unterminated
         return change
 
     def _count_note(self, file: str, row: SourceNote) -> None:

@@ -97,9 +97,9 @@ class Source:
             )
         if options.patient_column == "":
             contract.columns["patient"] = ""
-        if options.replaces_answers:
+        if options.replaces_answers and options.allowed_security_labels:
             contract.allowed_security_labels.clear()
-        contract.allowed_security_labels.update(options.allowed_security_labels)
+        contract.allowed_security_labels.update(filter(None, options.allowed_security_labels))
         for alias in options.server_aliases:
             contract.server_aliases.update(name.strip(" /").lower() for name in alias.split("="))
 
@@ -137,6 +137,22 @@ class RunSources:
             self.opened[kind] = Source(contract, self.options)
             self.contracts[contract.name] = self.opened[kind].contract
         return self.opened[kind]
+
+    def list_ignored_roles(self, contract: Contract) -> set[str]:
+        """Return the roles that another source gives a column that this run ignores unnamed."""
+        stored = self._stored.get(contract.name)
+        names = contract.ignored_columns.difference(
+            [""],
+            map(fold_name, self.options.ignored_columns),
+            stored.ignored_columns if stored else (),
+        )
+        return {
+            role
+            for role in {"patient", "status"}.difference(contract.columns)
+            if any(
+                fold_name(other.columns.get(role, "")) in names for other in self._stored.values()
+            )
+        }
 
     def _select_contract(self, kind: SourceKind) -> Contract:
         name, prefix = self.options.source_name, self.options.note_id_prefix

@@ -177,6 +177,8 @@ def _read_note(row: SourceNote, values: Sequence[Any], layout: Layout) -> Note:
             raise UnknownFieldError(
                 "the input and the prompt are not both strings; pass --input-column '' to omit it"
             )
+        if prompt is not None:
+            row.note_without_input = read_example(prompt, completion, messages)
         prompt = prompt_input if prompt is None else f"{prompt}\n\n{prompt_input}"
     note = read_example(prompt, completion, messages)
     if isinstance(note, Conversation) or isinstance(note.prompt, tuple):

@@ -36,6 +36,9 @@ class Policy(msgspec.Struct):
 
     moved_notes: MovedNotes = MovedNotes.ASK
     trusts_note_ids: bool = False
+    # The sources whose note identifiers are declared to name the same notes.
+    shared_sources: set[str] = set()
+    has_ordered_runs: bool = False
     has_snapshot: bool = False
     earlier_format_version: int = 0
 

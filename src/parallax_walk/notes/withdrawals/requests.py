@@ -7,7 +7,11 @@ from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.merge.patients import Patients
 from parallax_walk.notes.migrations.digests import EarlierDigests
 from parallax_walk.notes.migrations.entries import is_unverifiable
-from parallax_walk.notes.migrations.texts import list_text_forms, select_text_hash
+from parallax_walk.notes.migrations.texts import (
+    add_dropped_input,
+    list_text_forms,
+    select_text_hash,
+)
 from parallax_walk.notes.store.sources import list_contracts, read_sources
 from parallax_walk.notes.store.tables import NoteTables
 from parallax_walk.notes.withdrawals.entries import Entry, Kind, Withdrawals
@@ -37,6 +41,8 @@ def withdraw_notes(
         earlier_digests.convert_change(change)
         if earlier_digests.link_count > link_count:
             patients.update_units()
+        if change.text_without_input:
+            add_dropped_input(patients.withdrawals, change)
         matches.append(_withdraw_note(patients, change, other_notes))
     for values, location in other_notes.items():
         if patients.tables.find_note("text_digest = ? AND unit_id = ?", *values):

@@ -349,7 +349,8 @@ def _check_status(row: SourceNote, document: DocumentReference, context: Context
     if document.doc_status not in _FINAL_STATUSES or document.status not in (None, "current"):
         # An unknown code may be a retraction.
         is_uncertain = document.doc_status not in _DRAFT_STATUSES
-        return BadRow(row.position, "status is not current or docStatus is not final", is_uncertain)
+        row.action, reason = None, "status is not current or docStatus is not final"
+        return BadRow(row.position, reason, is_uncertain, row)
     if context.has_summary_label and not document.list_labels():
         reason = "has no security label, and its Bundle has that of a restricted entry"
         return BadRow(row.position, reason, is_uncertain=True)
