@@ -28,7 +28,9 @@ own entry, because its consortium already restores that spending. So a site with
 - The first idea was the identity of the lock file alone. `rsync` restores in place and skips an unchanged lock file, so that missed it.
 - The identity is known only after the rename, so a crash in between looked like a restore. The lock file now names itself during the write.
 - A disk image keeps inodes and ctimes, but changes the boot id. Requiring the current boot id at every charge would stop a second task at the
-  first reboot after the first task had finished. It is required only when an enrolment first appears.
+  first reboot after the first task had finished, so it was at first required only when an enrolment appears. An independent test then restored
+  an image under two enrolments and started one: together they released 140% of the budget. Every charge now requires the current boot and mount.
+  A finished task costs one declaration.
 
 **The same budget file in a new consortium.** Its total includes the old enrolment's, so the sum would count it twice. Matching entries by
 the file's path fails for two containers with equal paths. The copy beside the budget file names the enrolment that last used it, and that entry

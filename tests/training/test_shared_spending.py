@@ -20,6 +20,7 @@ from parallax_walk.training.privacy.budget import (
     add_budget_copies,
     open_budget,
 )
+from parallax_walk.training.privacy.history import History
 from tests.node.budget_consortium import BudgetConsortium
 from tests.notes.note_files import encode_json_lines, run_prepare
 
@@ -155,6 +156,28 @@ def test_restored_site_that_enrols_anew_must_declare(
     assert charge_steps(second) == 0
     second.declare_spending({"training": 5 * STEP_SHARE, "held_out": 0}, SETTINGS)
     assert charge_steps(second) == MAX_STEP_COUNT - 5
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_entry_of_a_stopped_enrolment_is_unknown_after_a_possible_disk_image(
+    tmp_path, notes_directory, monkeypatch, is_rebooted, is_declared
+):
+    running, stopped = (enrol_site(tmp_path / name, notes_directory) for name in ("a", "b"))
+    assert [charge_steps(budget, 2) for budget in (running, stopped)] == [2, 2]
+    if is_rebooted:
+        monkeypatch.setattr(shared_spending, "_read_boot_id", lambda: "another boot")
+    else:
+        monkeypatch.setattr(spending_file, "get_mount_identity", lambda _: [0])
+    share_spending(running)
+    assert charge_steps(running) == 0
+    if is_declared:
+        running.declare_spending({"training": 4 * STEP_SHARE, "held_out": 0}, SETTINGS)
+        monkeypatch.setattr(shared_spending, "_read_boot_id", lambda: "a later boot")
+    else:
+        monkeypatch.setattr(History, "is_verified", True)
+        share_spending(stopped)
+    assert charge_steps(running) == MAX_STEP_COUNT - 4
 
 
 def test_backup_from_before_the_first_use_is_refused_in_the_same_boot(tmp_path, notes_directory):

@@ -14,6 +14,7 @@ from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import compute_hash
 from parallax_walk.storage.continuity import get_runtime_directory
 from parallax_walk.storage.files import write_file
+from parallax_walk.storage.mounts import get_mount_identity
 
 SPENDING_FILE_NAME = "privacy-spending.json"
 # It has the inode and the ctime of the spending file, which no copy or restore reproduces.
@@ -27,7 +28,7 @@ class SpendingEntry(msgspec.Struct, frozen=True):
     budget_file: str
     # Upper bounds of the Renyi divergence, by split and order.
     costs: dict[str, dict[int, float]]
-    # The kernel's boot id when the costs were known to be complete. Empty after a copy or restore.
+    # The boot and mount in which the costs were known to be complete. Empty in a copy.
     boot_id: str = ""
     # Whether the enrolment spends no more, so that no copy of the entry is outdated.
     has_ended: bool = False
@@ -69,6 +70,12 @@ class SpendingFile:
         """Return the enrolment that last wrote `copy_path`."""
         contents = _read_copy(self._copy_path)
         return contents.enrolment_id if contents else None
+
+    def read_mount_identity(self) -> list[int] | None:
+        """Return that of the file that all copies of the notes use."""
+        with _translate_errors(self.path), contextlib.suppress(FileNotFoundError):
+            return get_mount_identity(_find_primary_directory(self._directory))
+        return None
 
     def read_spending(self) -> NotesSpending:
         """Create no file and wait for no lock."""

@@ -144,18 +144,20 @@ class SharedSpending:
             for split, share in shares.items()
         }
 
+    def _read_boot_and_mount_id(self) -> str:
+        return f"{_read_boot_id()} {self._file and self._file.read_mount_identity()}"
+
     def _select_others(self, entries: Entries) -> Entries:
         return {key: entry for key, entry in entries.items() if key != self._enrolment_id}
 
     def _join_entries(self, entries: Entries, history: History, accountant: RenyiFilter) -> None:
-        """Adjust the other entries if this enrolment is new to the notes or to its budget file."""
+        """Mark the entries that may be outdated, and take over that of a former enrolment."""
         if self._file is None:
             return
-        if self._enrolment_id not in entries:
-            # A restore from a disk image keeps every ctime, but not the boot id.
-            boot_id = _read_boot_id()
-            for key, entry in entries.items():
-                entries[key] = entry if entry.boot_id == boot_id else replace(entry, boot_id="")
+        # A restore from a disk image keeps every ctime, but needs a reboot or a new mount.
+        for key, entry in self._select_others(entries).items():
+            if entry.boot_id != self._read_boot_and_mount_id():
+                entries[key] = replace(entry, boot_id="")
         key = self._file.read_previous_enrolment() or ""
         previous = self._select_others(entries).get(key)
         if previous is None or previous.has_successor:
@@ -189,7 +191,7 @@ class SharedSpending:
             if orders - known.keys() or known[accountant.order] != compute_bound(accountant.order):
                 known = {order: compute_bound(order) for order in orders}
             costs[split] = known
-        boot_id = _read_boot_id() if is_known else ""
+        boot_id = self._read_boot_and_mount_id() if is_known else ""
         if previous is not None and not (is_known and history.is_verified):
             # The consortium has yet to show that the budget file is the newest.
             boot_id = previous.boot_id
