@@ -51,9 +51,9 @@ every site 12% a year in monthly patches. Four measures bound that:
 
 | Walk | Without privacy | With reservations | Waits |
 |---|---|---|---|
-| 600 sites, 0.5 s visits, 60 s | 95.0% | 93.3% | 1.65 s at the first visit, and one of 0.09 s |
-| 24 sites, 0.1 s visits, 30 s | 86.7% | 83.7% | 0.49 s at the first visit, and one of 0.09 s |
-| The same at depth 8 | 396% | 313% | 117 yields instead of 29 |
+| 600 sites, 0.5 s visits, 60 s | 95.0% | 94.2% | 0.76 s at the first visit |
+| 20 sites, 0.1 s visits, 30 s | 86.3% | 83.7% | 0.58 s at the first visit |
+| The same at depth 8 | 389% | 311% | 139 yields instead of 35 |
 
 The last row is the price of the 1% limit. An early visit costs about 1%, so a site has one per witness round.
 
@@ -73,6 +73,10 @@ site to one order: in a test, 26% spent read as 100% under a lower epsilon.
 - **An update waited for a report's reservation,** because the check covered both splits. With slow disks that gave 7 saves in 110 s, against 11 with a check per split.
 - **A stall drained the budget.** With lookahead, the holder dropped its waiting result and charged another: 11 visits in 60 s. A visit now waits until the one before it is reserved.
 - **Only complete tables answered,** so tables with different parts of a line never completed each other. Abandoned batches could also push a named one out of the 64 that a table remembers.
+  A collector now extends only a batch for which its own table is complete, so each new batch has a complete table.
+- **After a lossy recovery, an intact majority sufficed once all had answered.** Two majorities can share one disk. In a random schedule of seven sites, three unnoticed images and one visible
+  restore left a site with 0.12 recorded and 0.23 released. It now always takes the quorum of a replacement.
+- **The first property test missed three of four planted bugs.** Charges that never left the site hid the refunds. It now compares with the charges at the last release; a unit test covers the ordering.
 
 ## Given up
 

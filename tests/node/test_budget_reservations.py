@@ -278,3 +278,13 @@ def test_wiped_site_gets_its_spending_of_0_5_0_while_members_are_absent(monkeypa
 def test_consortium_that_0_5_0_enrolled_and_never_ran_needs_no_declaration(monkeypatch):
     monkeypatch.setattr("parallax_walk.migrations.spending._count_genesis_fields", lambda _: 16)
     assert not PrivateWalk(5).budgets.declaration_count
+
+
+def test_no_batch_extends_a_line_for_which_no_table_is_complete():
+    walk = PrivateWalk(5)
+    for host in walk.hosts.values():
+        state = host.engine.reservations.stored.table.state
+        state.parent_ids, state.complete_ids = {}, []
+    start = len(walk.checker.chosen)
+    walk.loop.run_for(6)
+    assert len({record.reservation_batch_id for record in walk.checker.chosen[start:]}) <= 3

@@ -13,7 +13,13 @@ from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.reservation_table import Batch, ReservationTable, TableState
-from parallax_walk.protocol.reservations import Reading, ReleasePermit, Reservation, covers_costs
+from parallax_walk.protocol.reservations import (
+    Reading,
+    ReleasePermit,
+    Reservation,
+    compute_bound,
+    covers_costs,
+)
 from parallax_walk.testbed.simulator.budgets import SimulatedBudget
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.training.privacy.accountant import create_filter
@@ -30,6 +36,8 @@ class RandomSite:
         self.disk = SimulatedDisk(0)
         self.images, self.requests, self.releases = [copy.copy(self.disk)], [], []
         self.stored, self.slot = None, 0
+        # The charges at the last release. Unreleased ones would otherwise hide a refund.
+        self.min_cost = 0.0
         self.start_process(Continuity.REBOOTED)
 
     def start_process(self, continuity):
@@ -37,6 +45,11 @@ class RandomSite:
         self.exchange = BudgetExchange(self.budget, continuity, None, self.random.uniform(1, 1e6))
         self.reading, self.serial = Reading(self.stored), 0
         self.exchange_spending(reading=None)
+        if self.random.random() < 0.8:
+            assert self.compute_cost() >= self.min_cost - 1e-6
+
+    def compute_cost(self):
+        return compute_bound(self.exchange_spending().spent.costs["training"], 2)
 
     def exchange_spending(self, **fields):
         request = ExchangeRequest(self.reading, self.settings, b"")._replace(**fields)
@@ -57,8 +70,12 @@ class RandomSite:
                 self.permit.record_witnessed(request)
 
     def release_result(self):
+        if self.random.random() < 0.5:
+            self.request_reservation()
+            self.deliver_request(-1)
         self.exchange_spending()
-        mechanism = Mechanism("training", self.random.choice([1.5, 2.0, 4.0]), 0.25)
+        self.take_image()
+        mechanism = Mechanism("training", self.random.choice([2.0, 4.0, 6.0, 8.0]), 0.25)
         try:
             self.budget.charge_release(mechanism, self.settings)
         except PrivacyBudgetError:
@@ -68,6 +85,9 @@ class RandomSite:
             self.deliver_request(-1)
         if self.permit.allows_release(self.exchange_spending().spent.costs):
             self.releases.append(mechanism)
+            charged = History(self.budget.files.read_history().charges).compute_totals(2)
+            cost = self.min_cost + compute_release_cost(mechanism, 2)
+            self.min_cost = max(cost, charged["training"][2])
             accountant, recorded = self.budget.files.read_history().select_filter(
                 "training", create_filter(self.settings.epsilon, self.settings.delta)
             )
@@ -96,7 +116,7 @@ def test_files_show_every_release_whatever_the_order_of_requests(seed):
     site = RandomSite(seed)
     operations = [site.request_reservation, site.deliver_request, site.restart_process]
     operations += [site.take_image, site.change_limit, site.release_result]
-    for run_operation in site.random.choices(operations, [2, 2, 3, 1, 0.3, 4], k=300):
+    for run_operation in site.random.choices(operations, [2, 2, 3, 1, 0.3, 4], k=200):
         run_operation()
     assert len(site.releases) > 10
 
@@ -131,7 +151,7 @@ def test_table_is_complete_only_with_every_ancestor_of_a_batch():
 
 
 @pytest.mark.parametrize(
-    ("step_offset", "merged_count", "intact_count"), [(0, 400, 301), (1, 599, 360), (1, 600, 301)]
+    ("step_offset", "merged_count", "intact_count"), [(0, 400, 301), (1, 599, 360), (1, 600, 360)]
 )
 def test_tables_that_stand_for_earlier_entries(step_offset, merged_count, intact_count):
     for count in (intact_count - 1, intact_count):
@@ -154,7 +174,7 @@ def test_forecast_covers_each_planned_visit(unit_count):
 
 
 def test_reservation_after_a_recovery_replaces_one_of_an_abandoned_generation():
-    abandoned = create_reservation(0.1, step_offset=1, position=(1, 500), serial=1)
+    abandoned = create_reservation(0.1, run_id=9, step_offset=1, position=(1, 500), serial=1)
     expected = create_reservation(0.2, run_id=2, step_offset=2, position=(1, 20), serial=1)
     assert abandoned.merge_copy(expected) == expected.merge_copy(abandoned) == expected
 

@@ -129,7 +129,7 @@ class ReservationTable:
         A lossy recovery suggests disk images, so it takes as many as a committee's replacement.
         """
         state = self.state
-        if state.step_offset and not members <= state.merged_sites:
+        if state.step_offset:
             return has_replacement_quorum([members], state.intact_sites)
         return has_witness_quorum([members], state.intact_sites)
 

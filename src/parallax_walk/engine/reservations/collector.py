@@ -52,7 +52,10 @@ class Collector:
                 self._propose_batch(self._pending.batch)
         elif self._requests and elapsed_s >= self._get_interval_s():
             ancestor_ids = self._list_ancestor_ids()
-            if len(ancestor_ids) <= MAX_UNNAMED_BATCH_COUNT:
+            if not self._stored.table.check_completeness(ancestor_ids[0]):
+                # The line could otherwise outgrow every complete table, and never be completed.
+                self._stored.request_table(self._stored.table.list_lineage(ancestor_ids[0]))
+            elif len(ancestor_ids) <= MAX_UNNAMED_BATCH_COUNT:
                 self._start_batch(ancestor_ids)
             elif elapsed_s >= RETRY_INTERVAL_S:
                 self._sent_at = self._context.get_time()

@@ -89,9 +89,9 @@ class StoredTable:
             deadline if self._replica.has_rejoined and not is_complete else math.inf
         )
         if not is_complete:
-            self._request_table(table.list_lineage(batch_id))
+            self.request_table(table.list_lineage(batch_id))
         elif lacks_tables:
-            self._request_table([])
+            self.request_table([])
         elif table.state.has_lost_entries and table.state.has_earlier_entries and self.is_current:
             table.state.has_lost_entries = False
             self._store_state()
@@ -139,7 +139,7 @@ class StoredTable:
         self._store_state()
         return lacks_tables
 
-    def _request_table(self, batch_ids: list[int]) -> None:
+    def request_table(self, batch_ids: list[int]) -> None:
         context, state, now = self._context, self.table.state, self._context.get_time()
         neighbors = self._neighbors.list_live()
         if not neighbors or now - self._requested_at < REQUEST_INTERVAL_S:
