@@ -215,8 +215,12 @@ def test_stall_names_the_slow_disk_that_every_quorum_needs():
     assert "check the disks of s002" in simulation.get_pause(0).reason
 
 
+SLOW_ROUNDS = pytest.mark.xfail(strict=True, reason="a version waits for rounds on the slow disk")
+
+
 @pytest.mark.parametrize(
-    ("site_count", "delay_s", "min_count"), [(5, 0.7, 24), (5, 4, 20), (4, 1.4, 2)]
+    ("site_count", "delay_s", "min_count"),
+    [(5, 0.7, 24), (5, 4, 20), (4, 1.4, 2), pytest.param(4, 1.4, 3, marks=SLOW_ROUNDS)],
 )
 def test_slow_disk_does_not_hold_up_verdicts(site_count, delay_s, min_count):
     """Of four sites, every certificate and every witness round needs the slow one."""

@@ -86,7 +86,6 @@ def test_other_election_in_the_anchor_slot_raises_the_alarm(monkeypatch, keeps_w
     )
     witness, others = simulation.witness, simulation.others
     delete_all_rows(simulation, others, keeps_elections=True)
-    simulation.wait_for_events("saved", 1)
     simulation.start_site(witness)
     simulation.loop.run_for(10)
     assert simulation.event_counts["fork_detected"] == len(simulation.sites)

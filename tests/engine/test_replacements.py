@@ -6,6 +6,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import UPGRADE_REMOVED_COUNT_KEY, WITNESS_KEY
+from tests.simulator.forked import ForkedSimulation
 from tests.simulator.scripted import ScriptedSimulation
 
 LINK_OFFSETS = (1, 2, 5, 9)
@@ -126,3 +127,21 @@ def test_state_without_witnesses_also_needs_four_acceptors(monkeypatch):
     assert simulation.get_pause(running[0])[2:4] == (tuple(absent), 1)
     simulation.start_site(absent[0])
     expect_saves_and_reads(simulation, running[0])
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_enrolment_images_of_the_acceptors_start_no_second_walk_beside_evident_restores(is_wiped):
+    simulation = ForkedSimulation(16)
+    acceptors = list(dict(simulation.manifest.genesis.child_acceptors))
+    others = simulation.list_others(acceptors)
+    simulation.restore_sites(acceptors, simulation._images, "block_and_reboot")
+    if is_wiped:
+        wipe_sites(simulation, others)
+    else:
+        simulation.restore_sites(others, simulation._images, "file_copy_and_reboot")
+    simulation.start_sites(simulation.sites)
+    simulation.loop.run_for(15)
+    assert {simulation.get_pause(site).cause for site in simulation.sites} == {
+        PauseCause.NEEDS_RECOVERY
+    }
+    assert {simulation.get_status(site).slot for site in simulation.sites} == {0}

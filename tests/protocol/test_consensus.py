@@ -136,7 +136,7 @@ def test_forgotten_vote_keeps_the_former_ids_that_are_newer_than_the_restore():
     chain = Chain(certificate, create_started_chain(1).entries[1:])
     identity = Identity(103, (99, 100, 101, 102), has_lost_state=True)
     state = learn_chain(replace(create_replica_state(0, 103), identity=identity), chain)
-    assert state.identity == Identity(103, (101, 102), True)
+    assert state.identity == Identity(103, (101, 102), True, is_restored=True)
 
 
 @pytest.mark.parametrize(
@@ -150,7 +150,7 @@ def test_forgotten_vote_ends_the_id_that_cast_it_and_the_ids_that_its_record_nam
     certificate = Certificate(FIRST_BALLOT, tuple(Signature(s, b"", voting_id) for s in range(4)))
     state = replace(create_replica_state(0, 103), identity=Identity(103, (100, 101, 102)))
     state = learn_chain(state, Chain(certificate, closing.entries[1:]))
-    assert state.identity == Identity(103, expected_former_ids, True)
+    assert state.identity == Identity(103, expected_former_ids, True, is_restored=True)
 
 
 def test_chain_without_entries_is_an_invalid_message():

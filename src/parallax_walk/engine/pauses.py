@@ -8,7 +8,12 @@ from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.vote_delay import list_slow_required_sites
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import PauseNotice
-from parallax_walk.engine.shortfalls import Shortfall, describe_needed_recovery, find_shortfall
+from parallax_walk.engine.shortfalls import (
+    Shortfall,
+    describe_lost_sites,
+    describe_needed_recovery,
+    find_shortfall,
+)
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, explain_damage_pause
 from parallax_walk.engine.versions.review import get_review, is_damage_lasting
@@ -140,8 +145,8 @@ def _explain_notice(site: SiteEngine, notice: PauseNotice) -> Pause:
             "`parallax recover` to accept their loss"
         )
         return Pause(notice.cause, reason, tuple(sorted(unreachable)), len(unreachable))
-    restored = ", ".join(map(context.get_site_id, notice.restored_sites))
-    return Pause(notice.cause, describe_needed_recovery(context, f"{restored} lost state"))
+    event = describe_lost_sites(context, notice.restored_sites)
+    return Pause(notice.cause, describe_needed_recovery(context, event))
 
 
 def _find_idle_cause(site: SiteEngine) -> Pause | None:

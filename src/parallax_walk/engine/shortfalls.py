@@ -1,6 +1,6 @@
 """Which quorum the reachable sites lack, as far as their advertisements show."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from parallax_walk.engine.context import Context
@@ -37,6 +37,12 @@ def describe_needed_recovery(context: Context, event: str) -> str:
     return f"{event}, and a lost vote cannot be ruled out; {advice}run `parallax recover`"
 
 
+def describe_lost_sites(context: Context, sites: Collection[int]) -> str:
+    if len(sites) > MAX_NAMED_SITE_COUNT:
+        return f"{len(sites)} sites lost state"
+    return f"{', '.join(map(context.get_site_id, sorted(sites)))} lost state"
+
+
 class _Census:
     def __init__(self, context: Context, state: ReplicaState) -> None:
         self._context, self._state = context, state
@@ -48,6 +54,7 @@ class _Census:
             # An empty site waits only for the majority.
             self._writable |= {site for site in view.reachable if known[site].is_catching_up}
         self._witnesses = topology.get_witnesses()
+        self._lost = self._writable - self._witnesses
         # The members that are not reachable, or cannot write.
         self._absent = view.members - self._writable - self._witnesses
 
@@ -115,8 +122,8 @@ class _Census:
                 reason = describe_needed_recovery(self._context, REMOVAL_EVENT)
                 return Shortfall(PauseCause.NEEDS_RECOVERY, reason)
             reason = "every site must answer to replace the acceptors"
-            if self._writable - self._witnesses and not anchor.is_founding:
-                reason = f"{self._describe_lost_sites()}, and {reason}"
+            if self._lost and not anchor.is_founding:
+                reason = f"{describe_lost_sites(self._context, self._lost)}, and {reason}"
         else:
             count = self._count_missing(quorums.get_replacement_quorum_size, self._witnesses)
             size = quorums.get_replacement_quorum_size(len(self._memberships[-1]))
@@ -146,11 +153,5 @@ class _Census:
     def _create_shortfall(self, cause: PauseCause, reason: str, count: int) -> Shortfall:
         if count <= len(self._absent):
             return Shortfall(cause, reason, self._absent if count else frozenset(), count)
-        event = self._describe_lost_sites() if self._writable - self._witnesses else REMOVAL_EVENT
+        event = describe_lost_sites(self._context, self._lost) if self._lost else REMOVAL_EVENT
         return Shortfall(PauseCause.NEEDS_RECOVERY, describe_needed_recovery(self._context, event))
-
-    def _describe_lost_sites(self) -> str:
-        sites = sorted(self._writable - self._witnesses)
-        if len(sites) > MAX_NAMED_SITE_COUNT:
-            return f"{len(sites)} sites lost state"
-        return f"{', '.join(map(self._context.get_site_id, sites))} lost state"

@@ -227,7 +227,7 @@ def _check_own_vote(ready: Ready, committed: Chain) -> None:
         ids = [state.holder.boot_id]
         ready.immediate_outputs.append(AdvertiseVoter(0))
         ready.durable_outputs.append(AdvertiseVoter(ids[0]))
-    identity = Identity(ids[-1], tuple(ids[:-1]), has_lost_state=True)
+    identity = Identity(ids[-1], tuple(ids[:-1]), has_lost_state=True, is_restored=True)
     ready.update_state(identity=identity)
 
 

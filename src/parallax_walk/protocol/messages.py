@@ -148,6 +148,8 @@ class ReplacementReply(Message, frozen=True, tag=66):
     accepted: tuple[Proposal, ...] = ()
     # Some sites that have the weights, by their hash.
     holders: dict[bytes, tuple[int, ...]] = {}
+    # Those of `lost_sites` that show a wipe or a restore.
+    restored_sites: frozenset[int] = frozenset()
 
 
 # These travel on a tree of all members, in which the replies merge.

@@ -35,12 +35,16 @@ class Identity(msgspec.Struct, frozen=True, array_like=True):
     """`former_ids` are the voter ids that this disk had before reboots, oldest first.
 
     `has_lost_state` holds from an empty or restored disk until `startup.finish_rejoin` ends it.
-    Until then the site counts in no quorum of members.
+    Until then the site counts in no quorum of members. `is_restored` tells such a disk from that
+    of an enrolled site which has not run yet.
     """
 
     voter_id: int
     former_ids: tuple[int, ...] = ()
     has_lost_state: bool = False
+    # Ignored. Release 0.5.0 listed boot ids in this position.
+    reserved: tuple[int, ...] = ()
+    is_restored: bool = False
 
     @property
     def voter_ids(self) -> tuple[int, ...]:
@@ -57,7 +61,7 @@ def renew_identity(
     if continuity is Continuity.CONTINUOUS:
         return stored
     if continuity is Continuity.RESTORED:
-        return Identity(new_id, (), has_lost_state=True)
+        return Identity(new_id, (), has_lost_state=True, is_restored=True)
     ids = stored.voter_ids
     older_ids = [item for item in ids[:-MAX_FORMER_ID_COUNT] if item in named_ids]
     former_ids = (*older_ids, *ids[-MAX_FORMER_ID_COUNT:])

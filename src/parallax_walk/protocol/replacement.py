@@ -116,6 +116,7 @@ def _create_reply(
         acknowledged,
         (acceptor.accepted,) if acceptor.chain.uncommitted_count else (),
         {item: (site,) for item in hashes if item in available},
+        lost_sites if state.identity.is_restored else frozenset(),
     )
 
 
@@ -144,6 +145,7 @@ def merge_replies(first: ReplacementReply, second: ReplacementReply) -> Replacem
         select_newest(acknowledged) if acknowledged else None,
         tuple(accepted.values()),
         holders,
+        first.restored_sites | second.restored_sites,
     )
 
 
@@ -181,10 +183,22 @@ def needs_every_member(anchor: Record, memberships: list[frozenset[int]]) -> boo
     )
 
 
-def list_restored_acceptors(replacement: Replacement) -> frozenset[int]:
+def list_blocking_restores(
+    replacement: Replacement, memberships: list[frozenset[int]]
+) -> frozenset[int]:
+    """Return the restored sites because of which disks that have never rejoined cannot count."""
     request, reply, _ = replacement
     acceptors = {voter.site for voter in request.committed.anchor.child_acceptors}
-    return (reply.sites | reply.lost_sites) & acceptors - reply.intact_acceptors
+    sites = (reply.sites | reply.lost_sites) & acceptors
+    if _has_many_restores(reply, memberships):
+        sites |= reply.restored_sites
+    return sites - reply.intact_acceptors
+
+
+def _has_many_restores(reply: ReplacementReply, memberships: list[frozenset[int]]) -> bool:
+    """Return whether the members that show no restore are fewer than a replacement quorum."""
+    restored_sites = reply.restored_sites - reply.intact_acceptors
+    return not all(has_replacement_quorum([item], item - restored_sites) for item in memberships)
 
 
 def _may_extend(state: ReplicaState, environment: Environment, parent: Record) -> bool:
@@ -205,7 +219,10 @@ def _may_extend(state: ReplicaState, environment: Environment, parent: Record) -
         return has_quorum
     # An acceptor that has never rejoined still has every vote since the committee named it.
     has_all_answers = all(item <= reply.sites | reply.lost_sites for item in memberships)
-    return has_all_answers and (has_quorum or intact_count == len(committee))
+    return has_all_answers and (
+        has_quorum
+        or (intact_count == len(committee) and not _has_many_restores(reply, memberships))
+    )
 
 
 def list_parents(state: ReplicaState, environment: Environment) -> list[Chain]:

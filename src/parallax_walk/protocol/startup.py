@@ -99,7 +99,9 @@ def finish_rejoin(ready: Ready, environment: Environment) -> None:
     if state.identity.has_lost_state and (
         ready.state.has_rejoined or (is_unreplaced and was_newest(state, acknowledged))
     ):
-        ready.update_state(identity=replace(state.identity, has_lost_state=False))
+        ready.update_state(
+            identity=replace(state.identity, has_lost_state=False, is_restored=False)
+        )
 
 
 def was_newest(state: ReplicaState, record: Record) -> bool:

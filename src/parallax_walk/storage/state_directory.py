@@ -98,9 +98,8 @@ def ensure_store_id(state_directory: Path) -> int:
 
     A new directory is continuous until the next reboot, so that it can vote under this id.
     """
-    is_new = not (state_directory / DATABASE_NAME).exists()
     with closing(StateDirectory(state_directory)) as store:
-        if is_new and store.continuity is Continuity.REBOOTED:
+        if store.is_new and store.continuity is Continuity.REBOOTED:
             # Without a runtime directory, the first start counts as a reboot.
             with suppress(StorageError):
                 store.mark_continuous()
@@ -306,7 +305,7 @@ class StateDirectory:
         # SQLite reports some failed reads as damage, so only a repeated finding counts.
         cause = _find_damage(path) and _find_damage(path)
         damaged_path = self._quarantine_database(cause) if cause else None
-        is_new = self._open_database()
+        self.is_new = self._open_database()
         count_path = self._path / WRITE_COUNT_NAME
         lacks_writes = int.from_bytes(count_path.read_bytes()[:8]) > self._write_count
         if lacks_writes:
@@ -317,7 +316,7 @@ class StateDirectory:
             state := salvage.salvage_state(self._path, damaged_path)
         ):
             self._store_salvaged_state(state)
-        elif is_new:
+        elif self.is_new:
             self.mark_original()
             self.continuity = Continuity.REBOOTED
             return

@@ -20,6 +20,8 @@ class Store(Protocol):
     """
 
     store_id: int
+    # Whether opening had to create the store. That of an enrolled site exists unless it was wiped.
+    is_new: bool
 
     @property
     def continuity(self) -> Continuity:

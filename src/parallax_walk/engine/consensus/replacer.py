@@ -164,7 +164,7 @@ class Replacer:
     def _announce_restores(self, call: Replacement) -> None:
         anchor = self._replica.anchor
         memberships = list_memberships(anchor, self._context.member_list)
-        restored_sites = replacement.list_restored_acceptors(call)
+        restored_sites = replacement.list_blocking_restores(call, memberships)
         possible_sites = self._context.topology.get_view().members - call.reply.lost_sites
         is_final = not has_replacement_quorum(memberships, possible_sites)
         is_quorum = len(restored_sites) >= get_quorum_size(len(anchor.child_acceptors))

@@ -292,7 +292,9 @@ def _load_state(context: Context) -> tuple[ReplicaState, Identity]:
     identity = read_value(layout.IDENTITY_KEY, Identity)
     if acceptor is None:
         acceptor = AcceptorState(create_root_chain(Entry(context.manifest.genesis, b"")))
-        identity = identity or Identity(store.store_id, has_lost_state=True)
+        identity = identity or Identity(
+            store.store_id, has_lost_state=True, is_restored=store.is_new
+        )
     elif identity is None:
         acceptor, identity = protocol_state.add_identity(acceptor, store.store_id)
     witness = read_value(layout.WITNESS_KEY, WitnessState)
