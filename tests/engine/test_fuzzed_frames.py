@@ -75,19 +75,21 @@ class FuzzedNetwork:
         simulation.start_site(holder)
         simulation.sign_manifest(replace(simulation.manifest, serial=2))
         simulation.install_newest_manifest()
-        simulation.send_read(0, None)
-        simulation.hosts[0].engine.recovery_planner.plan_recovery(lambda result: None)
-        engine = simulation.hosts[0].engine
-        engine.context.network.send(1, messages.UpdateRefusal(engine.replica.anchor.hash, 2.0))
-        engine.context.network.send(1, messages.VisitReady(1))
+        # The restarted site has no links yet.
+        site, peer, *_ = (item for item in range(SITE_COUNT) if item != holder)
+        simulation.send_read(site, None)
+        engine = simulation.hosts[site].engine
+        engine.recovery_planner.plan_recovery(lambda result: None)
+        engine.context.network.send(peer, messages.UpdateRefusal(engine.replica.anchor.hash, 2.0))
+        engine.context.network.send(peer, messages.VisitReady(1))
         engine.notices.announce(PauseCause.NEEDS_RECOVERY, [2])
         call_id = engine.context.create_id()
         engine.replica.apply_input(RequestReplacement(call_id, ReplacementPhase.PRE_VOTE))
         row = LedgerRow(engine.replica.anchor, engine.replica.committed.certificate)
-        engine.context.network.send(1, ForkProof(Fork(row, row)))
-        engine.context.network.send(1, messages.AncestryRequest(1))
-        engine.context.network.send(1, ProvisionalGuarantee(Guarantee(True, 8.0, 1e-7)))
-        engine.context.network.send(1, TableRequest(0, 0, [0], None, frozenset()))
+        engine.context.network.send(peer, ForkProof(Fork(row, row)))
+        engine.context.network.send(peer, messages.AncestryRequest(1))
+        engine.context.network.send(peer, ProvisionalGuarantee(Guarantee(True, 8.0, 1e-7)))
+        engine.context.network.send(peer, TableRequest(0, 0, [0], None, frozenset()))
         simulation.loop.run_for(5)
 
     def choose_frame(self, message_type):

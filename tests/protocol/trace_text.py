@@ -72,8 +72,8 @@ class Formatter:
                 details = f"call {call_id} for {self.format_chain(committed)}"
             case messages.WitnessReply(call_id, sites):
                 details = f"call {call_id}, {'counted' if sites else 'not counted'}"
-            case messages.Witnessed(record_hash):
-                details = self.names[record_hash]
+            case messages.Witnessed(_, (_, _, slot)):
+                details = f"up to slot {slot}"
             case messages.ReplacementRequest(_, phase, ballot):
                 details = f"{phase.name.lower()} {format_ballot(ballot)}"
             case messages.ReplacementReply(promised=ballot, committed=None):

@@ -27,6 +27,8 @@ from parallax_walk.protocol.rejoin import Identity, list_intact_ids
 from parallax_walk.protocol.state import PendingSave, ReplicaState, WitnessState
 from parallax_walk.protocol.verification import check_chain, verify_certificate
 
+MAX_RECENT_COUNT = 32
+
 
 def learn_chain(ready: Ready, environment: Environment, chain: Chain) -> bool:
     """Adopt the anchor of a peer's `chain` if it is newer. Return False if `chain` is refused."""
@@ -86,6 +88,11 @@ def commit_chain(ready: Ready, committed: Chain) -> None:
         acceptor=acceptor,
         fork=state.fork if anchor.generation == state.anchor.generation else None,
         committed=committed,
+        recent_certificates=tuple(
+            item
+            for item in (*state.recent_certificates, state.committed)[-MAX_RECENT_COUNT:]
+            if item.anchor.rank > state.witnessed.rank
+        ),
         latest=latest if latest is not None and latest.rank >= accepted.rank else accepted,
         uncommitted=descendants,
         tallies={key: votes for key, votes in state.tallies.items() if key[0] in descendants},

@@ -8,7 +8,7 @@ from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal, TermId
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.inventory import Inventory
-from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Committee, LedgerRow
+from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Committee, LedgerRow, Rank
 from parallax_walk.protocol.reports import SiteReport
 
 
@@ -96,7 +96,10 @@ class WitnessReply(Message, frozen=True, tag=61):
 
 
 class Witnessed(Message, frozen=True, tag=62):
-    record_hash: bytes
+    """The records of one election form a single line, which is witnessed up to `rank`."""
+
+    election_id: int
+    rank: Rank
 
 
 class ConfirmationRequest(Message, frozen=True, tag=63):

@@ -122,6 +122,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
 
     # As a member: the certificates that it acknowledged, and does not know to be witnessed.
     unwitnessed: tuple[Chain, ...] = ()
+    # The certificates before `committed`. A member that missed a round learns its result for these.
+    recent_certificates: tuple[Chain, ...] = ()
 
     # As a coordinator: its open rounds by call id, and the requests that await one by site.
     last_call_id: int = 0

@@ -6,7 +6,7 @@ rounds does not depend on the number of records.
 
 from msgspec.structs import replace
 
-from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.chain import Chain, select_newest
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.learning import learn_unrequested_chain, set_witnessed
 from parallax_walk.protocol.leases import LEASE_DURATION_S, Lease
@@ -77,7 +77,7 @@ def receive_reply(ready: Ready, environment: Environment, reply: WitnessReply) -
     set_witnessed(ready, committed)
     if ready.state.witness is not state.witness:
         others = environment.get_membership().reachable - {state.holder.site}
-        ready.send_now(others, Witnessed(committed.anchor.hash))
+        ready.send_now(others, Witnessed(committed.anchor.election_id, committed.anchor.rank))
 
 
 def _send_confirmations(ready: Ready, call_id: int, committed: Chain) -> None:
@@ -92,10 +92,20 @@ def _send_confirmations(ready: Ready, call_id: int, committed: Chain) -> None:
 
 def receive_result(ready: Ready, result: Witnessed) -> None:
     state = ready.state
-    for chain in (state.committed, state.witness.acknowledged, *state.unwitnessed):
-        if chain.anchor.hash == result.record_hash:
-            set_witnessed(ready, chain)
-            return
+    known = (
+        state.committed,
+        state.witness.acknowledged,
+        *state.unwitnessed,
+        *state.recent_certificates,
+    )
+    if chains := [
+        chain
+        for chain in known
+        if (record := chain.anchor).election_id == result.election_id
+        and record.rank[:2] == result.rank[:2]
+        and record.rank <= result.rank
+    ]:
+        set_witnessed(ready, select_newest(chains))
 
 
 def receive_confirmation_request(ready: Ready, origin: int, request: ConfirmationRequest) -> None:
