@@ -25,6 +25,7 @@ class SimulatedDisk:
 
     def __init__(self, store_id: int, ledger_retention_slots: int | None = None) -> None:
         self.store_id = store_id
+        self.is_new = False
         self._retention_slots = ledger_retention_slots
         self.values: dict[str, bytes] = {}
         self.rows: dict[int, LedgerRow] = {}

@@ -74,6 +74,7 @@ class Machine:
         self._replace_disk(disk, now, is_restore=True)
 
     def wipe_disk(self, empty_disk: SimulatedDisk, now: float) -> None:
+        empty_disk.is_new = True
         self._replace_disk(empty_disk, now, is_restore=False)
 
     def is_damaged_as(self, voter: Voter) -> bool:
