@@ -20,6 +20,7 @@ from tests.notes.note_rows import (
     prepare_rows,
     store_rows,
 )
+from tests.notes.test_retractions import RESTRICTED, build_version
 from tests.notes.test_uncertain_identity import build_link
 
 
@@ -100,6 +101,9 @@ def test_file_name_of_a_later_run_outdates_no_unknown_change(tmp_path, row, opti
             tmp_path, name, f"mrn,note_id,text,state\n1,1,{cells}\n".encode(), *options
         )
     assert option in report["error"]
+    run_unanswered(tmp_path, "01.csv", None, "--conflicts=use-new", "--deleted-notes=erase")
+    assert run_unanswered(tmp_path, "31.csv", None)["outdated_count"] == 1
+    assert "a" not in read_all_notes(tmp_path)
 
 
 @pytest.mark.parametrize("status", ["final", "entered-in-error"])
@@ -167,3 +171,9 @@ def test_cut_file_shortens_no_note_of_a_source_without_final_line_breaks(tmp_pat
     assert run_unanswered(tmp_path, "a.csv", content)["error"] is None
     assert "line break" in run_unanswered(tmp_path, "a.csv", content[:-19])["error"]
     assert run_unanswered(tmp_path, "a.csv", content[:-14] + b"\n")["amended_count"] == 1
+
+
+def test_replacing_other_answers_keeps_the_allowed_labels(tmp_path):
+    for option in ("--allow-security-label=R", "--replace-answers"):
+        prepare_resources(tmp_path, build_version("a", 1, **RESTRICTED), options=[option])
+        assert read_all_notes(tmp_path) == ["a"]

@@ -113,9 +113,9 @@ def digest_resolution(loser: Head, winner: Head) -> bytes:
 
 def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
     if is_before(head.max_version, other.min_version):
-        # Two runs may name their files relative to different directories.
-        is_doubtful = other.min_version.startswith(FILE_NAME_TYPE) and other not in changes.incoming
-        return not is_doubtful or (head.is_live and _is_known(head, changes.history))
+        return not other.min_version.startswith(FILE_NAME_TYPE) or _is_later_file(
+            other, head, changes
+        )
     is_from_earlier_run = head not in changes.incoming and other in changes.incoming
     has_equal_version = head[3:5] == other[3:5]
     if head.action == Action.UNREADABLE:
@@ -145,6 +145,14 @@ def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
         # A row may lack a version until its first change, but an unknown text may be the latest.
         return other in changes.incoming or _is_known(head, changes.history)
     return is_replaced and head[:2] != other[:2]
+
+
+def _is_later_file(change: Head, other: Head, changes: Changes) -> bool:
+    """The name of `change` sorts later, but two runs may name files below different directories."""
+    if change not in changes.incoming:
+        return other.is_live and _is_known(other, changes.history)
+    is_replaced = change.is_live and change[:3] != other[:3] and _is_known(change, changes.history)
+    return other in changes.incoming or not is_replaced
 
 
 def _may_follow(head: Head, deletion: Head, changes: Changes) -> bool:
