@@ -15,7 +15,7 @@ demo: install
 	$(BIN)/parallax demo
 
 test: install
-	$(BIN)/pytest --quiet --numprocesses auto --maxprocesses 6
+	$(BIN)/pytest --quiet --numprocesses auto --maxprocesses 16 --dist worksteal
 
 # Pins each dependency at the lower bound in pyproject.toml. torch stays at constraints.txt.
 $(LOWER)/installed: pyproject.toml constraints.txt
@@ -26,7 +26,7 @@ $(LOWER)/installed: pyproject.toml constraints.txt
 	touch $@
 
 test-lower-bounds: $(LOWER)/installed
-	$(LOWER)/bin/pytest --quiet --numprocesses auto --maxprocesses 6 \
+	$(LOWER)/bin/pytest --quiet --numprocesses auto --maxprocesses 16 --dist worksteal \
 		tests/adapter tests/cli tests/config tests/inference/test_generation.py tests/model \
 		tests/notes tests/admin/test_consortium_commands.py tests/cluster/test_private_walk.py \
 		tests/overlay/test_dialing.py tests/training/test_sensitivity.py \
