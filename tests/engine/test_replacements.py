@@ -145,3 +145,22 @@ def test_enrolment_images_of_the_acceptors_start_no_second_walk_beside_evident_r
         PauseCause.NEEDS_RECOVERY
     }
     assert {simulation.get_status(site).slot for site in simulation.sites} == {0}
+
+
+def test_members_that_have_never_run_complete_the_quorum_after_a_blackout(monkeypatch):
+    start_site = ScriptedSimulation.start_site
+
+    def start_isolated(simulation, site):
+        if site >= 6:
+            simulation.set_isolated([site], True)
+        start_site(simulation, site)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(ScriptedSimulation, "start_site", start_isolated)
+        simulation = ScriptedSimulation(8)
+    assert simulation.hosts[7].engine.replica.state.identity.has_lost_state
+    simulation.cut_power(simulation.sites)
+    for site in (6, 7):
+        simulation.set_isolated([site], False)
+    simulation.start_sites(simulation.sites)
+    expect_saves_and_reads(simulation, 7)

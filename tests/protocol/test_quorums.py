@@ -44,12 +44,13 @@ def test_replacement_can_miss_four_acceptors_from_14_members_on():
     ("parent", "witnessed", "manifest_list", "witness_count", "expected"),
     [
         ((), (), OLD, 10, (OLD,)),
-        ((OLD,), (OLD,), NEW, 15, (OLD,)),
+        ((OLD,), (OLD,), NEW, 17, (OLD,)),
         ((OLD,), (OLD,), NEW, 30, (OLD, NEW)),
         ((OLD, NEW), (OLD,), NEW, 30, (OLD, NEW)),
         ((OLD, NEW), (OLD,), NEWEST, 30, (OLD, NEW, NEWEST)),
-        ((OLD, NEW), (OLD, NEW), NEW, 15, (OLD, NEW)),
-        ((OLD, NEW), (OLD, NEW), NEW, 16, (NEW,)),
+        ((OLD, NEW), (OLD, NEW), NEW, 17, (OLD, NEW)),
+        ((OLD, NEW), (OLD, NEW), NEW, 18, (NEW,)),
+        ((NEW,), (NEW,), NEWEST, 16, (NEW, NEWEST)),
         ((OLD, NEW), (OLD, NEW), NEWEST, 30, (NEW, NEWEST)),
     ],
 )
@@ -71,3 +72,8 @@ def test_only_the_first_publication_after_a_replacement_waits_for_leases():
     assert not may_publish(create_record(leased_step=0), RECOVERY_DELAY_S - 1)
     assert may_publish(create_record(leased_step=0), RECOVERY_DELAY_S)
     assert may_publish(create_record(leased_step=0, published=Version(1, b"", 0)), 0)
+
+
+def test_acceptor_outside_the_lists_of_a_record_is_counted_in_the_manifest():
+    assert quorums.list_voting_memberships(create_record(OLD), NEW) == [set(range(10))]
+    assert quorums.list_voting_memberships(create_record(MemberList(6)), NEW) == [set(range(30))]

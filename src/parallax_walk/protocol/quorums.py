@@ -59,6 +59,13 @@ def is_committee_always_fenced(memberships: list[frozenset[int]]) -> bool:
     return absent_count < get_quorum_size(get_committee_size(min(map(len, memberships))))
 
 
+def list_voting_memberships(record: Record, manifest_list: MemberList) -> list[frozenset[int]]:
+    """Like `list_memberships`, but use the manifest's list if an acceptor is in no other yet."""
+    memberships = list_memberships(record, manifest_list)
+    is_listed = all(any(site in item for item in memberships) for site, _ in record.child_acceptors)
+    return memberships if is_listed else [list_members(manifest_list)]
+
+
 def plan_memberships(
     parent: Record,
     witnessed: Record,
@@ -68,14 +75,20 @@ def plan_memberships(
 ) -> tuple[MemberList, ...]:
     """Return the lists for a child of `parent`, which descends from `witnessed`.
 
-    A new list is appended once `writable_sites` are a witness quorum of it, and both quorums are
-    then needed in each list. The old lists end once a record with the new one is witnessed, and
-    `witness_sites`, which have not lost state, are a quorum of it.
+    A new list is appended once `writable_sites` suffice for it, and both quorums are then needed in
+    each list. The old lists end once a record with the new one is witnessed, and `witness_sites`,
+    which have not lost state, suffice for it.
     """
     lists = parent.memberships
-    if witnessed.memberships[-1:] == lists[-1:] and has_witness_quorum(
-        list_memberships(parent, manifest_list)[-1:], witness_sites
-    ):
+    if not lists:
+        return (manifest_list,)
+    if witnessed.memberships[-1:] == lists[-1:] and _can_switch(lists[0], lists[-1], witness_sites):
         lists = lists[-1:]
-    is_usable = not lists or has_witness_quorum([list_members(manifest_list)], writable_sites)
-    return (*lists, manifest_list) if is_usable and manifest_list not in lists else lists
+    is_due = manifest_list not in lists and _can_switch(lists[-1], manifest_list, writable_sites)
+    return (*lists, manifest_list) if is_due else lists
+
+
+def _can_switch(old: MemberList, new: MemberList, sites: Set[int]) -> bool:
+    """An added member that has never run would not count after a blackout, unlike an absent one."""
+    has_quorum = has_replacement_quorum if new.site_count > old.site_count else has_witness_quorum
+    return has_quorum([list_members(new)], sites)

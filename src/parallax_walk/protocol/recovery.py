@@ -14,6 +14,7 @@ from parallax_walk.protocol.quorums import (
     has_witness_quorum,
     is_committee_always_fenced,
     list_memberships,
+    list_voting_memberships,
 )
 from parallax_walk.protocol.records import (
     Committee,
@@ -292,7 +293,7 @@ def _may_be_replaced(
         if item.acceptor.chain.anchor.generation == anchor.generation
     ) or not (
         anchor.is_founding
-        or is_committee_always_fenced(memberships)
+        or is_committee_always_fenced(list_voting_memberships(anchor, manifest_list))
         or has_witness_quorum(memberships, list_intact_sites(reports))
     )
 

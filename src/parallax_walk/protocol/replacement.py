@@ -215,9 +215,10 @@ def _may_extend(state: ReplicaState, environment: Environment, parent: Record) -
     manifest_members = list_members(environment.member_list)
     if not has_replacement_quorum([manifest_members], reply.sites | reply.lost_sites):
         return False
-    if not needs_every_member(anchor, memberships):
-        return has_quorum
-    # An acceptor that has never rejoined still has every vote since the committee named it.
+    if has_quorum and not needs_every_member(anchor, memberships):
+        return True
+    # A member that has never run has forgotten nothing, unless it was enrolled anew after a wipe.
+    # It counts only if no member is absent, and the acceptors have all their votes.
     has_all_answers = all(item <= reply.sites | reply.lost_sites for item in memberships)
     return has_all_answers and (
         has_quorum

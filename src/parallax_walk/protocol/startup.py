@@ -22,7 +22,7 @@ from parallax_walk.protocol.learning import (
 )
 from parallax_walk.protocol.messages import AncestryReply
 from parallax_walk.protocol.outputs import AdvertiseVoter, Ready, RequestAncestry
-from parallax_walk.protocol.quorums import is_committee_always_fenced, list_memberships
+from parallax_walk.protocol.quorums import is_committee_always_fenced, list_voting_memberships
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.rejoin import Identity
 from parallax_walk.protocol.state import ReplicaState
@@ -94,7 +94,9 @@ def finish_rejoin(ready: Ready, environment: Environment) -> None:
     is_unreplaced = (
         state.lease is not None
         or acknowledged.is_founding
-        or is_committee_always_fenced(list_memberships(acknowledged, environment.member_list))
+        or is_committee_always_fenced(
+            list_voting_memberships(acknowledged, environment.member_list)
+        )
     )
     if state.identity.has_lost_state and (
         ready.state.has_rejoined or (is_unreplaced and was_newest(state, acknowledged))

@@ -27,7 +27,8 @@ def plan_repaired_walk(
     parent, view, settings = chain.tail, context.topology.get_view(), context.manifest.walk
     if not parent.has_walk_started:
         start_site_count = min(settings.start_site_count or view.majority_size, len(view.members))
-        if len(view.trainable) < start_site_count:
+        # A new site counts in no replacement until it has been admitted.
+        if len(view.trainable & context.topology.get_witnesses()) < start_site_count:
             return None
     elif not view.trainable and stall_s > timeouts.IDLE_ELECTION_DELAY_S:
         view = replace(view, trainable=frozenset([context.site]))

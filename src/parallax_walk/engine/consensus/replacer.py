@@ -95,7 +95,7 @@ class Replacer:
         anchor, view = replica.anchor, topology.get_view()
         memberships = list_memberships(anchor, self._context.member_list)
         has_answers = has_replacement_quorum(memberships, topology.get_witnesses())
-        if replacement.needs_every_member(anchor, memberships):
+        if not has_answers or replacement.needs_every_member(anchor, memberships):
             has_answers = all(members <= view.reachable for members in memberships)
         is_possible = (
             has_answers
