@@ -48,6 +48,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Differential privacy, on by default](differential-privacy.md)
 - [The accountant, and each site's plan](privacy-accountant.md)
 - [A review of the privacy guarantee](privacy-review.md)
+- [Privacy reservations](privacy-reservations.md)
 - [A lost budget file](budget-copies.md)
 - [The budget follows the notes](budget-follows-notes.md)
 - [A failure that repeats stops costing budget](repeated-failures.md)
@@ -69,6 +70,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [An example is used whole or not at all](whole-examples.md)
 - [Which adapters can be imported](adapter-import.md)
 - [Training and inference workers](workers.md)
+- [Accuracy by text](accuracy-by-text.md)
 
 ## Notes
 
@@ -77,6 +79,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Note identity, the site's withdrawals and erasing in place](note-identity.md)
 - [Imports that are certain or store nothing](certain-imports.md)
 - [Source contracts and stateless readers](source-contracts.md)
+- [One merge rule, and patients from explicit links](merge-rule.md)
 
 ## Versions and the API
 
@@ -90,6 +93,8 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Refusing reads beyond capacity](overload.md)
 - [Fair inference between keys](inference-fairness.md)
 - [Keys that change while a node runs, and who is an operator without keys](api-key-changes.md)
+- [Retaining, withdrawing and rolling back versions](version-governance.md)
+- [Which files `pin-texts` accepts](pinned-text-allowlist.md)
 
 ## Verification and scale
 

@@ -27,6 +27,7 @@ from tests.model.checkpoints import ARCHITECTURES, END_TOKEN, get_auto_class, sa
 from tests.workers.worker_setup import INITIAL_WEIGHTS, MODEL, NOTES, SETTINGS
 
 
+@torch.no_grad()
 def assert_export_has_same_logits(directory, weights, spec, base_model):
     write_peft_adapter(directory, weights, spec)
     exported = PeftModel.from_pretrained(base_model, directory).eval()
