@@ -46,3 +46,9 @@ default delta. A worker's charge stores only the orders in use, to keep its cost
 
 Two imports of one export into unrelated directories, for two nodes, share no file. They are indistinguishable from two hospitals, and
 a shared identifier of patients would itself be a leak. The same holds for a copy on another machine that predates every entry. The manual lists these cases.
+
+## An image from before the second enrolment
+
+If such an image is restored and only the first enrolment runs again, the two can pass the budget together: 156% in one test.
+That disk equals one on which the second task never existed, and only the second consortium's members know better. The node may not contact
+them, so this is a stated limit.
