@@ -124,18 +124,30 @@ class EnrolledSimulation(ScriptedSimulation):
         self.enrolment_images = self.create_backups()
         super().start()
 
+    def restore_others(self, intact):
+        """Require the enrolment images of all other sites to wait for `intact`, and start it."""
+        others = self.list_others([intact])
+        self.stop_sites([intact])
+        self.restore_sites(others, self.enrolment_images, UNGUARDED)
+        self.start_sites(others)
+        assert self.expect_pause().sites == (intact,)
+        self.start_site(intact)
+
 
 @pytest.mark.parametrize("site_count", [7, 14])
 def test_enrolment_images_of_a_majority_wait_for_the_member_that_has_the_saves(site_count):
     simulation = EnrolledSimulation(site_count)
     founders = dict(simulation.manifest.genesis.child_acceptors)
     intact = min(simulation.sites, key=founders.__contains__)
-    others = simulation.list_others([intact])
-    simulation.stop_sites([intact])
-    simulation.restore_sites(others, simulation.enrolment_images, UNGUARDED)
-    simulation.start_sites(others)
-    assert simulation.expect_pause().sites == (intact,)
-    simulation.start_site(intact)
+    simulation.restore_others(intact)
     # It need not have the weights, and the walk then pauses and names their loss.
     wait_for_recovery(simulation, set())
     assert not simulation.checker.is_exempt
+
+
+@pytest.mark.parametrize("site_count", [7, 14])
+def test_enrolment_images_of_all_sites_but_the_last_receiver_lose_nothing(site_count):
+    simulation = EnrolledSimulation(site_count)
+    intact = next(reversed(simulation.checker.saved.values())).next_holder.site
+    simulation.restore_others(intact)
+    simulation.expect_no_loss()

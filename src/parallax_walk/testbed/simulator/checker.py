@@ -1,6 +1,6 @@
 """An observer of every vote, commit, disk write, save and read, which checks P1 to P5."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from typing import Any
@@ -75,8 +75,8 @@ class Checker:
         # The records that published the versions which readers have received.
         self.seen_publications: tuple[Record, ...] = ()
         self.max_gap_updates = 0
-        # By boot id and by the newest record at their start.
-        self._visit_counts: Counter[tuple[int, bytes]] = Counter()
+        # By boot id and newest record, the cost in the budget file at each early visit.
+        self._spent_costs: dict[tuple[int, bytes], set[float]] = defaultdict(set)
         self._is_sweep = manifest.walk.policy == "sweep"
         self.plans: list[RecoveryPlan] = []
         self._rows: dict[tuple[bytes, Certificate | None], LedgerRow] = {}
@@ -181,10 +181,9 @@ class Checker:
     def _check_repeated_visit(self, host: SimulatedHost) -> None:
         """Each private visit spends budget, so a walk without progress must not repeat them."""
         key = host.boot_id, host.engine.replica.latest.chain.tail.hash
-        # A visit that waits for the reservation of an earlier one is not charged yet.
-        is_charged = not host.budget_backup.has_waiting_visit
-        self._visit_counts[key] += is_charged and self._simulation.manifest.training.privacy.enabled
-        if self._visit_counts[key] > MAX_REPEATED_VISIT_COUNT:
+        settings = host.engine.context.manifest.training.privacy
+        self._spent_costs[key].add(host.budget.get_spent_cost("training", settings))
+        if len(self._spent_costs[key]) > MAX_REPEATED_VISIT_COUNT:
             raise ViolationError(f"site {host.site} spends budget on visits in a stalled walk")
 
     def _check_fork(self, host: SimulatedHost) -> None:

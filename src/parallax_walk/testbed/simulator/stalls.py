@@ -12,7 +12,7 @@ from parallax_walk.testbed.simulator.conditions import has_quorums
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.history import can_prove_ancestor
 from parallax_walk.testbed.simulator.simulation import Simulation
-from parallax_walk.testbed.simulator.thresholds import list_members
+from parallax_walk.testbed.simulator.thresholds import get_witness_count, list_members
 from parallax_walk.training.privacy.accountant import create_filter
 
 # A site stops once less than half a visit's cost is left.
@@ -66,7 +66,7 @@ def is_budget_spent(simulation: Simulation, site: int) -> bool:
 
 
 def is_reservation_erased(simulation: Simulation) -> bool:
-    """Return whether the walk names a batch of reservations that no member has, absent or not."""
+    """Return whether restores of a majority erased a batch of reservations from every member."""
     record = simulation.checker.history.witnessed
     tables = [
         simulation.hosts[site].engine.reservations.stored.table.state
@@ -76,7 +76,8 @@ def is_reservation_erased(simulation: Simulation) -> bool:
     batch_id = record.reservation_batch_id
     while batch_id > 0 and not any(batch_id in table.complete_ids for table in tables):
         if batch_id not in parent_ids:
-            return any(machine.damages for machine in simulation.machines)
+            damaged_count = sum(bool(machine.damages) for machine in simulation.machines)
+            return damaged_count >= get_witness_count(len(tables))
         batch_id = parent_ids[batch_id]
     return False
 
