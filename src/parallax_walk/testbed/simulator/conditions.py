@@ -27,13 +27,14 @@ def has_quorums(simulation: Simulation, connected: Set[int], writable: Set[int])
     counted = {site for site in writable if not states[site].identity.has_lost_state}
     absent_count = sum(len(item) - get_answer_count(len(item)) for item in memberships)
 
-    can_replace = has_threshold(memberships, counted, get_answer_count)
-    if anchor.is_founding or not absent_count:
-        is_intact = all(
-            voter.site in writable and not machines[voter.site].is_damaged_as(voter)
-            for voter in committee
-        )
-        can_replace = all(item <= writable for item in memberships) and (can_replace or is_intact)
+    unrestored = {site for site in writable if not states[site].identity.is_restored}
+    is_intact = all(
+        voter.site in writable and not machines[voter.site].is_damaged_as(voter)
+        for voter in committee
+    ) and has_threshold(memberships, counted.union(unrestored, dict(committee)), get_answer_count)
+    has_all = all(item <= writable for item in memberships)
+    has_answers = has_threshold(memberships, counted, get_answer_count)
+    can_replace = (has_all and is_intact) or (has_answers and (has_all or not anchor.is_founding))
     can_replace &= has_threshold([members], writable, get_answer_count)
 
     unfenced = {site for site in writable if not states[site].awaits_replacement}

@@ -13,7 +13,7 @@ from parallax_walk.protocol.state import WitnessState
 from parallax_walk.storage.layout import ACCEPTOR_KEY, IDENTITY_KEY, MANIFEST_KEY, WITNESS_KEY
 from parallax_walk.testbed.simulator import thresholds
 from parallax_walk.testbed.simulator.event_loop import ViolationError
-from parallax_walk.testbed.simulator.history import History, get_required_vote_count
+from parallax_walk.testbed.simulator.history import History
 from parallax_walk.testbed.simulator.machine import Machine
 
 # Most disks hold the same bytes.
@@ -74,11 +74,6 @@ class WitnessChecker:
             for record in (*records, *parents)
             for members in self._list_memberships(record)
         ]
-        # At the start of a generation, the acceptors decide if all other witnesses are erased too.
-        witnessed = [item for item in records if item.hash in self._history.witnessed_hashes]
-        disks = [machine.disk.synced_values for machine in self._machines]
-        if not any(self._is_witness(values, item) for values in disks for item in witnessed):
-            limits += [get_required_vote_count(x.child_acceptors) for x in parents if x.is_founding]
         return sum(self._has_forgotten(item, ranks) for item in self._machines) >= min(limits)
 
     def get_manifest(self, record: Record) -> Manifest:
