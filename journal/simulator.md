@@ -316,3 +316,11 @@ The last column counts [recoveries from older weights](bugs/weights-copied-after
 
 Without that allowance, 5,000 schedules from seed 46,224,000 at `4824bf5`, `b2d0733` and `931b3bf` had no failure, and 23 were exempt.
 Of over 17,000 from 46,284,000, on the commits before `9b32c63`, seed 46296664 failed, which `3244b5e` fixed.
+
+The last sweeps of 0.5.0:
+
+| Commit | First seed | Schedules | Failed | Exempt |
+|---|---|---|---|---|
+| `9b32c63` to `eed4f4f` | 46,320,000 | 34,000 | 1, by [an error of the checker](bugs/checker-ignored-a-site-added-and-removed.md) | 148 |
+| `7020fee` to `54419bd` | 46,354,000, with gaps | 52,000 | 1, by [a bug of `recover`](bugs/lagging-site-abandoned-its-own-history.md) that is fixed | 199 |
+| `4f67af7`, the engine of 0.5.0 | 46,420,000 and 46,540,000 | 2,000 | 0 | 6 |
