@@ -91,6 +91,10 @@ the pieces were on different disks, which only complete tables shared. That gap 
 cold start was in none of the running tables. Those builds had many collectors at a cold start, and the limit of 64 batches probably evicted it. That was
 not confirmed. With one collector, the one further run resumed.
 
+The fix for seed 112178 has a price. In a promise check on 10 real nodes (seed 9301), five sites that had not been restored
+were asked for a declaration, which that check forbids. The likely cause is a lossy recovery with fewer intact tables than a
+replacement quorum. The check was left as it is, and fails there.
+
 The exemption first allowed four rollbacks at any size if the histories parted at a founding record. A review showed that this hid a real loss at
 80 sites, where 7 images and 73 evident restores started the walk again. The rule now counts evident restores, and the allowance is gone.
 
