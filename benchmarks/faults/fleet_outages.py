@@ -1,6 +1,6 @@
 """Runs a scenario's outages on real nodes, optionally compressed in time, and prints a summary.
 
-    python benchmarks/faults/fleet_outages.py output/outages --time-scale 0.25
+    python -m benchmarks.faults.fleet_outages output/outages --time-scale 0.25
 
 `--summarize` prints the summary of an earlier run, also of one that was interrupted.
 """
@@ -141,7 +141,7 @@ def find_return_times(events: list[Event], member_count: int) -> Iterator[float]
 def format_stalls(times: Iterable[float], return_times: list[float], end_t: float) -> str:
     """List the gaps in `times`, each with its part after the members' return, if any."""
     stalls = []
-    for start, end in itertools.pairwise([0.0, *sorted(times), end_t]):
+    for start, end in itertools.pairwise([0.0, *sorted(t for t in times if t < end_t), end_t]):
         if end - start >= MIN_REPORTED_STALL_S:
             counted_from = max([start, *(t for t in return_times if t < end)])
             suffix = " unfinished" if end == end_t else ""
@@ -163,7 +163,7 @@ def summarize_run(scenario: Scenario, output_directory: Path) -> Iterator[str]:
     end_t = events[-1]["t"]
     if (path := output_directory / "report.json").exists():
         report = json.loads(path.read_bytes())
-        end_t = max(end_t, scenario.duration_s)
+        end_t = scenario.duration_s
         yield " ".join(f"{name}={report[name] or 0:.3g}" for name in REPORT_FIELDS)
         yield f"violations: {len(report['violations'])} {str(report['violations'][:2])[:200]}"
     else:
@@ -171,6 +171,8 @@ def summarize_run(scenario: Scenario, output_directory: Path) -> Iterator[str]:
     return_times = list(find_return_times(events, len(scenario.sites)))
     yield f"60% run again at: {[round(t, 1) for t in return_times]}"
     yield "save stalls: " + format_stalls((e["t"] for e in by_name["saved"]), return_times, end_t)
+    long_visits = [e for e in by_name["saved"] if e["train_s"] >= MIN_REPORTED_STALL_S]
+    yield "long visits: " + ", ".join(f"{e['train_s']:.0f} s to {e['t']:.0f}" for e in long_visits)
     if history := read_lines(output_directory / "history.jsonl"):
         reads = [entry for entry in history if entry["event"] == "read"]
         times = [r["t"] for r in reads if r["min_step"] is None and r["step"] is not None]
@@ -189,7 +191,7 @@ def summarize_run(scenario: Scenario, output_directory: Path) -> Iterator[str]:
         counts = Counter(event["t"] // interval_s * interval_s for event in by_name[name])
         yield f"{name}: " + " ".join(f"{t:.0f}s:{count}" for t, count in counts.items())
     yield "causes: " + format_counts((event["cause"][:24] for event in by_name["link_down"]), 3)
-    for name in ("regenerated", "replacement_started", "committee_replaced"):
+    for name in ("replacement_started", "committee_replaced", "version_staged", "version_held"):
         yield f"{name}: {len(by_name[name])} {[round(e['t']) for e in by_name[name][:8]]}"
     problems = [event for event in events if str(event.get("level")).lower() != "info"]
     yield "warnings: " + format_counts(event["event"] for event in problems)
