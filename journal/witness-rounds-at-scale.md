@@ -33,7 +33,7 @@ At `e3ec286`, with a sampling profiler in every tenth node:
 | saved updates, published versions | 46, 1 | 43, 1 | 46, 1 |
 | reads answered, those sent to stopped sites included | 83% | 82% | 84% |
 
-Each run had three replacements, one for each lost quorum. Over 98% of the `link_down` events were closed or reset
+Each run had three replacements, one for each lost quorum. Over 95% of the `link_down` events were closed
 connections, so the flood did not recur. "Trainable" is what the site advertises: a run has too few visits to
 reach a given site.
 
