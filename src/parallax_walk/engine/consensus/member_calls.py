@@ -89,7 +89,12 @@ class MemberCalls:
         if (key := (caller, request.call_id)) in self._calls:
             return
         is_round = isinstance(request, WitnessRequest)
-        branches = [x for x in message.branches if not is_round or self._reserve_link(x.site)]
+        neighbors = {edge.neighbor for edge in context.topology.static_view.edges[context.site]}
+        branches = [
+            branch
+            for branch in message.branches
+            if branch.site in neighbors and (not is_round or self._reserve_link(branch.site))
+        ]
         children = {branch.site for branch in branches}
         reply_type = WitnessReply if is_round else ReplacementReply
         self._calls[key] = _Call(origin, {context.site, *children}, reply_type(request.call_id))
