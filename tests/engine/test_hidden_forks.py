@@ -85,6 +85,8 @@ def test_other_election_in_the_anchor_slot_raises_the_alarm(monkeypatch, keeps_w
         monkeypatch, HIDING_ELECTION_COUNT, retained_version_count=1000
     )
     witness, others = simulation.witness, simulation.others
+    deleted_hashes = list_stored_hashes(simulation, others)
+    deleted_hashes -= list_stored_hashes(simulation, [witness])
     delete_all_rows(simulation, others, keeps_elections=True)
     simulation.start_site(witness)
     simulation.loop.run_for(10)
@@ -99,6 +101,10 @@ def test_other_election_in_the_anchor_slot_raises_the_alarm(monkeypatch, keeps_w
     kept_versions = list_versions(simulation, chosen)
     abandoned_versions = list_versions(simulation, abandoned) - kept_versions
     abandoned_hashes = list_stored_hashes(simulation, [abandoned])
+    if keeps_witness_history:
+        abandoned_hashes |= deleted_hashes | {
+            simulation.hosts[abandoned].engine.replica.anchor.hash
+        }
     assert kept_versions and abandoned_versions and abandoned_hashes
     recover_through_site(simulation, monkeypatch, chosen)
     simulation.loop.run_for(20)
