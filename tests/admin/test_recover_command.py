@@ -31,6 +31,7 @@ class FakeNode:
         self.install_manifest(authority.read_signed_manifest())
         self.reachable_sites = self.fenced_sites = tuple(range(7))
         self.has_trainer = True
+        self.step = 1
         self.surviving_step = 4
         self.walk_state_hash = b"started"
 
@@ -48,6 +49,7 @@ class FakeNode:
             site_id="s0",
             generation=self.manifest.started_generation,
             slot=5 + (cause is None),
+            step=self.step,
             pause_cause=cause,
             pause_reason=cause,
             acceptors=range(7),
@@ -134,6 +136,28 @@ def test_repeated_command_reports_the_interrupted_recovery(node, options):
 
 def test_lossy_recovery_with_privacy_names_the_declaration(node):
     assert "declare their privacy spending" in node.run_recover("--yes").stderr
+
+
+@pytest.mark.parametrize(
+    ("step", "pause_cause", "expected"),
+    [
+        (1, None, "has resumed"),
+        (0, None, "has no update yet"),
+        (0, PauseCause.NO_TRAINER, "waits for trainers"),
+    ],
+)
+def test_only_an_update_is_reported_as_a_resumption(node, monkeypatch, step, pause_cause, expected):
+    node.step, get_status = step, node.get_status
+
+    def get_status_after_a_commit():
+        status = get_status()
+        if status.pause_cause is None:
+            status.pause_cause = status.pause_reason = pause_cause
+        return status
+
+    monkeypatch.setattr(node, "get_status", get_status_after_a_commit)
+    arguments = ["--observe", "0", "--timeout", "0", "--authority", str(node.authority.directory)]
+    assert expected in CliRunner().invoke(app, ["recover", "--yes", *arguments]).stdout
 
 
 def test_certificate_from_a_later_backup_is_no_progress(node):

@@ -33,12 +33,8 @@ from parallax_walk.status import PauseCause, RecoveryPlan
 from parallax_walk.waiting import poll_condition
 
 # The walk has its token in these pauses, so a recovery would not end them.
-IDLE_CAUSES = (
-    PauseCause.ORDERED,
-    PauseCause.DAMAGED_VERSIONS,
-    PauseCause.AWAITS_IMPORT,
-    PauseCause.NO_TRAINER,
-)
+OPERATOR_PAUSE_CAUSES = PauseCause.AWAITS_IMPORT, PauseCause.DAMAGED_VERSIONS, PauseCause.ORDERED
+IDLE_CAUSES = (*OPERATOR_PAUSE_CAUSES, PauseCause.NO_TRAINER)
 # Nothing commits in these pauses, so a higher slot was learned from another site's disk.
 STOPPED_CAUSES = (
     PauseCause.NEEDS_RECOVERY,
@@ -48,6 +44,8 @@ STOPPED_CAUSES = (
 )
 # The time that trainers get to load their model, before an unstarted walk is reported as idle.
 TRAINER_TIMEOUT_S = 60.0
+# A longer first visit is reported as unfinished.
+FIRST_UPDATE_TIMEOUT_S = 15.0
 
 
 class RecoveryError(ParallaxError):
@@ -299,3 +297,16 @@ def wait_for_resumption(client: Client, manifest: Manifest, timeout_s: float) ->
             f"{timeout_s:g} s; `parallax status` shows why"
         )
     return pause_reason
+
+
+def wait_for_first_update(client: Client, manifest: Manifest, timeout_s: float) -> bool:
+    """Return whether the new generation has an update. It commits records without trainers too."""
+    assert manifest.recovery is not None
+    recovered_step = manifest.recovery.record.step
+
+    def is_decided() -> bool:
+        status = client.get_status()
+        return status.step > recovered_step or status.pause_cause in OPERATOR_PAUSE_CAUSES
+
+    poll_condition(is_decided, min(FIRST_UPDATE_TIMEOUT_S, timeout_s), POLL_INTERVAL_S)
+    return client.get_status().step > recovered_step

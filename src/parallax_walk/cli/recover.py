@@ -23,8 +23,6 @@ from parallax_walk.cli.api_options import (
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.status import PauseCause
 
-OPERATOR_PAUSE_CAUSES = PauseCause.AWAITS_IMPORT, PauseCause.DAMAGED_VERSIONS, PauseCause.ORDERED
-
 if TYPE_CHECKING:
     from parallax_walk.admin.recovery import RecoveryRequest
     from parallax_walk.config.manifest import Manifest
@@ -168,11 +166,16 @@ def recover_walk(
             if force:
                 print_text("Once this run succeeds, repeat it for another recovery.", err=True)
         pause_reason = recovery.wait_for_resumption(client, manifest, timeout_s)
+        has_update = not pause_reason and recovery.wait_for_first_update(
+            client, manifest, timeout_s
+        )
         status = client.get_status()
+    if not has_update and status.pause_cause == PauseCause.NO_TRAINER:
+        pause_reason = status.pause_reason
     if pause_reason is not None:
         print_text(
             f"{pause_reason}. See the trainer line of `parallax status` at each site: with "
-            "privacy, a restored or copied site must first declare its spending.",
+            "privacy, a site may first have to hear from more members, or declare its spending.",
             err=True,
         )
     elif (
@@ -185,12 +188,15 @@ def recover_walk(
             "See the trainer line of `parallax status` at each site.",
             err=True,
         )
-    outcome = "has resumed" if pause_reason is None else "is recovered, and waits for trainers"
-    if status.pause_cause in OPERATOR_PAUSE_CAUSES:
+    if status.pause_cause in recovery.OPERATOR_PAUSE_CAUSES:
         outcome = f"is recovered, and paused ({status.pause_reason})"
+    elif pause_reason is not None:
+        outcome = "is recovered, and waits for trainers"
+    else:
+        outcome = "has resumed" if has_update else "is recovered, and has no update yet"
     print_result(
         as_json,
-        {**_summarize_request(request), "serial": manifest.serial},
+        {**_summarize_request(request), "serial": manifest.serial, "has_update": has_update},
         f"The walk {outcome} in generation {manifest.generation}.",
     )
     marker_file.unlink(missing_ok=True)
