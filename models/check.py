@@ -39,18 +39,25 @@ class WitnessesSize(NamedTuple):
     quorum_size: int = 0
 
 
+class DiffLogSize(NamedTuple):
+    committee_size: int = 3
+    quorum_size: int = 2
+    record_count: int = 2
+
+
 class VersionsSize(NamedTuple):
     step_count: int = 8
     checkpoint_count: int = 2
     order_count: int = 2
 
 
-ModelSize = TokenProtocolSize | RestoresSize | WitnessesSize | VersionsSize
+ModelSize = TokenProtocolSize | RestoresSize | WitnessesSize | DiffLogSize | VersionsSize
 # The header of each model describes its parameters.
 MODEL_NAMES = {
     TokenProtocolSize: "token_protocol",
     RestoresSize: "restores",
     WitnessesSize: "witnesses",
+    DiffLogSize: "diff_log",
     VersionsSize: "versions",
 }
 

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.testbed.scenario import Readers, find_components, load_scenario
-from parallax_walk.testbed.simulator.checker import has_synced_weights
+from parallax_walk.testbed.simulator.copies import has_synced_weights
 from parallax_walk.testbed.simulator.runner import GC_THRESHOLD
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation

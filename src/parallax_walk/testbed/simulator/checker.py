@@ -1,7 +1,7 @@
 """An observer of every vote, commit, disk write, save and read, which checks P1 to P5."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -13,8 +13,9 @@ from parallax_walk.protocol.records import Ballot, Certificate, Kind, LedgerRow,
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.versions import Version
 from parallax_walk.status import RecoveryPlan
-from parallax_walk.storage.layout import ACCEPTOR_KEY, WITNESS_KEY, parse_blob_name
+from parallax_walk.storage.layout import ACCEPTOR_KEY, WITNESS_KEY
 from parallax_walk.testbed.checks.checker import check_age_limits
+from parallax_walk.testbed.simulator.copies import CopyChecker, list_synced_weights
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.eligibility import Eligibility
 from parallax_walk.testbed.simulator.event_loop import ViolationError
@@ -31,24 +32,6 @@ _VOTE_DECODER = msgspec.msgpack.Decoder(tuple[str, bytes, Ballot])
 _STATE_DECODER = msgspec.msgpack.Decoder(AcceptorState)
 
 
-def has_synced_weights(
-    disk: SimulatedDisk, weights_hash: bytes, removed_names: Set[str] = frozenset()
-) -> bool:
-    """Return whether `disk` has a snapshot of the weights, or diffs that lead back to one."""
-    names = (disk.blobs.keys() - disk.unsynced_blob_names) | removed_names
-    pending, seen = [weights_hash.hex()], set()
-    while pending:
-        prefix = pending.pop()
-        seen.add(prefix)
-        for name in names:
-            if name.startswith(prefix) and (parsed := parse_blob_name(name)):
-                if parsed[1] is None:
-                    return True
-                if parsed[1].hex() not in seen:
-                    pending.append(parsed[1].hex())
-    return False
-
-
 class Checker:
     """A record is chosen once a quorum has signed it, even if no site collects the votes."""
 
@@ -59,6 +42,7 @@ class Checker:
         self.history = History(manifest, simulation.initial_weights)
         self.eligibility = Eligibility(simulation, hosts)
         self.survivors = SurvivorChecker(self.history)
+        self._copies = CopyChecker(self.history, simulation.machines)
         self.witnesses = WitnessChecker(self.history, simulation.machines, simulation.manifests)
         # Set from a conflict after too many unnoticed rollbacks until the next recovery.
         self.is_exempt = False
@@ -101,6 +85,7 @@ class Checker:
             with self._catch_exempt_conflicts():
                 self._check_save(host, fields["slot"], fields["weights_hash"])
         elif event == "weights_unreadable":
+            self._copies.damaged_sites.add(host.site)
             names = host.store.blobs.keys() - host.store.unsynced_blob_names
             for state in host.engine.replica.writer.list_states():
                 for entry in state.acceptor.chain.entries:
@@ -357,7 +342,7 @@ class Checker:
             raise ViolationError(f"P2: site {host.site} voted for the unsynced slot {record.slot}")
         # A load that finds damage removes the files, which the vote cannot have waited for.
         names = self._names_before_damage.get((host.boot_id, record.hash, ballot), set())
-        if not has_synced_weights(host.store, state.chain.tail.weights_hash, names):
+        if state.chain.tail.weights_hash not in list_synced_weights(host.store, names):
             raise ViolationError(
                 f"P2: site {host.site} voted in slot {record.slot} without synced weights"
             )
@@ -374,6 +359,7 @@ class Checker:
             raise ViolationError(f"P2: site {host.site} saved slot {slot}, which is not witnessed")
         if record.hash in self.saved:
             raise ViolationError(f"P2: slot {slot} was saved twice")
+        self._copies.check_save(host.site, record)
         self.saved[record.hash] = record
         later = [p for p in self.plans if p.entry.record.generation > record.generation]
         if later and not self.history.newest.has_retained(record):

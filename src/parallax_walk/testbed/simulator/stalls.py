@@ -7,8 +7,8 @@ from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import ELECTIONS_KEY
 from parallax_walk.testbed.scenario import find_components
-from parallax_walk.testbed.simulator.checker import has_synced_weights
 from parallax_walk.testbed.simulator.conditions import has_quorums
+from parallax_walk.testbed.simulator.copies import has_synced_weights
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.history import can_prove_ancestor
 from parallax_walk.testbed.simulator.simulation import Simulation

@@ -1,0 +1,80 @@
+"""Checks by the files on the disks that a save has as many copies as it promises."""
+
+from collections import defaultdict
+from collections.abc import Sequence, Set
+from functools import lru_cache
+
+from parallax_walk.protocol.records import Record
+from parallax_walk.storage.layout import parse_blob_name
+from parallax_walk.testbed.simulator.disk import SimulatedDisk
+from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.history import History
+from parallax_walk.testbed.simulator.machine import Machine
+
+# Four voters and a receiver. It is independent of the protocol's constant, which it checks.
+REQUIRED_COPY_COUNT = 5
+_parse_name = lru_cache(1 << 14)(parse_blob_name)
+
+
+def list_synced_weights(disk: SimulatedDisk, removed_names: Set[str] = frozenset()) -> set[bytes]:
+    """Return the weights of which `disk` has a snapshot, or diffs that lead back to one."""
+    children: dict[bytes | None, list[bytes]] = defaultdict(list)
+    for name in (disk.blobs.keys() - disk.unsynced_blob_names) | removed_names:
+        if parsed := _parse_name(name):
+            children[parsed[1]].append(parsed[0])
+    hashes = children.pop(None, [])
+    for weights_hash in hashes:
+        hashes += children.pop(weights_hash, ())
+    return set(hashes)
+
+
+def has_synced_weights(disk: SimulatedDisk, weights_hash: bytes) -> bool:
+    return weights_hash in list_synced_weights(disk)
+
+
+class CopyChecker:
+    def __init__(self, history: History, machines: Sequence[Machine]) -> None:
+        self._history = history
+        self._machines = machines
+        # The sites that have found a file damaged, and have deleted it.
+        self.damaged_sites: set[int] = set()
+        # The newest record that was found to have REQUIRED_COPY_COUNT copies.
+        self._protected = history.newest.records[0]
+
+    def check_save(self, site: int, record: Record) -> None:
+        """The receiver needs weights that contain the update, or its diff and five such disks."""
+        machine = self._machines[site]
+        if site in self.damaged_sites or self._find_newest_copy(machine, record):
+            return
+        names = machine.disk.blobs.keys() - machine.disk.unsynced_blob_names
+        has_diff = any(name.startswith(record.weights_hash.hex()) for name in names)
+        if not (has_diff and record.visit and record.visit.diff_hash):
+            raise ViolationError(f"P2: site {site} saved slot {record.slot} without its file")
+        if not self._history.is_ancestor(record, self._protected):
+            self._count_copies(site, record)
+
+    def _count_copies(self, site: int, record: Record) -> None:
+        """A disk that has been damaged or replaced may have had a copy."""
+        copies = [
+            self._find_newest_copy(machine, record)
+            or (record if machine.damages or machine.site in self.damaged_sites else None)
+            for machine in self._machines
+        ]
+        newest = sorted(filter(None, copies), key=lambda item: -item.slot)
+        if len(newest) < REQUIRED_COPY_COUNT:
+            raise ViolationError(
+                f"P2: site {site} saved slot {record.slot}, which {len(newest)} disks can rebuild"
+            )
+        self._protected = newest[REQUIRED_COPY_COUNT - 1]
+
+    def _find_newest_copy(self, machine: Machine, record: Record) -> Record | None:
+        """Return the newest chosen descendant of `record`, or itself, that `machine` rebuilds."""
+        hashes = list_synced_weights(machine.disk)
+        lines = (
+            lineage.records[record.slot :]
+            for lineages in self._history.branches.values()
+            for lineage in lineages
+            if record in lineage
+        )
+        copies = (item for line in lines for item in line if item.weights_hash in hashes)
+        return max(copies, key=lambda item: item.slot, default=None)
