@@ -50,5 +50,21 @@ a shared identifier of patients would itself be a leak. The same holds for a cop
 ## An image from before the second enrolment
 
 If such an image is restored and only the first enrolment runs again, the two can pass the budget together: 156% in one test.
-That disk equals one on which the second task never existed, and only the second consortium's members know better. The node may not contact
-them, so this is a stated limit.
+That disk equals one on which the second task never existed, so this was at first a stated limit. The mistake was to look only at the
+disk: the first enrolment also has its consortium, which can be told beforehand.
+
+| Option | Why not |
+|---|---|
+| The first consortium's reservation sets a share aside, and the second spends only within it | Every visit of the second task would need a witness round in the first walk, and would stop whenever that one pauses |
+| Ask the second consortium's members | The restored node has neither their addresses nor a certificate |
+| **The first consortium's reservation names the second enrolment, once** | Chosen. A name is enough, because an enrolment that has not confirmed its entry since the boot already stops the others |
+
+A new enrolment names all earlier ones from its first reservation on, and releases nothing until each of them has a witnessed reservation that names
+it. A node that reads a name which its files lack adds an unconfirmed entry. It continues when that enrolment has run, or after a declaration.
+This also covers a finished task whose entry is lost with the whole disk. Only the later enrolment waits: if both did, a second consortium that is slow to start would stop the first.
+
+**What has no fix.** If the first node never reaches its members again after the second enrolment appears, then its restored disk and its members' state are
+bit for bit those of a history without a second task. In that history it must train, so it trains in both. The only choice is whether the second task may
+spend at all. It may not, until the operator declares that the first never runs again, and the manual has the site removed from that consortium, which enforces it.
+If the declaration is false, each enrolment still stays within the limit by itself, so the excess is at most what the second one spent. A test holds that bound.
+The same argument applies to a node whose first start is on an image from before any use.

@@ -61,7 +61,13 @@ def charge_steps(budget, max_count=100, settings=SETTINGS, mechanism=STEP):
 def share_spending(budget, settings=SETTINGS):
     """Do what a running node does."""
     with budget.files.edit_history() as history:
-        budget.share_spending(history, settings)
+        budget.share_spending(history, settings, history.other_enrolment_ids)
+
+
+def witness_enrolments(*budgets):
+    """Do what running nodes do until every consortium has recorded the other enrolments."""
+    for budget in budgets * 3:
+        share_spending(budget)
 
 
 def restore_directory(backup, directory):
@@ -73,7 +79,9 @@ def restore_directory(backup, directory):
 @pytest.mark.parametrize("operation", [None, shutil.move, shutil.copytree])
 def test_second_consortium_gets_the_rest(tmp_path, notes_directory, operation, split):
     mechanism = STEP._replace(split=split)
-    charge_steps(enrol_site(tmp_path / "first", notes_directory), 5, mechanism=mechanism)
+    first = enrol_site(tmp_path / "first", notes_directory)
+    charge_steps(first, 5, mechanism=mechanism)
+    witness_enrolments(enrol_site(tmp_path / "second", notes_directory), first)
     if operation:
         notes_directory = operation(notes_directory, tmp_path / "other")
     second = enrol_site(tmp_path / "second", notes_directory)
@@ -82,6 +90,7 @@ def test_second_consortium_gets_the_rest(tmp_path, notes_directory, operation, s
 
 def test_visits_of_all_enrolments_count_towards_the_plan(tmp_path, notes_directory):
     first, second = (enrol_site(tmp_path / name, notes_directory) for name in ("first", "second"))
+    witness_enrolments(first, second)
     for budget, position in ((first, 1), (first, 2), (second, 1)):
         budget.charge_release(STEP, SETTINGS, position)
         budget.verify_history(position)
@@ -92,11 +101,14 @@ def test_visits_of_all_enrolments_count_towards_the_plan(tmp_path, notes_directo
 def test_status_names_the_other_use_and_writes_nothing(tmp_path, notes_directory):
     first = enrol_site(tmp_path / "first", notes_directory)
     charge_steps(first, 5)
-    status = enrol_site(tmp_path / "second", notes_directory).read_status(SETTINGS)
+    second = enrol_site(tmp_path / "second", notes_directory)
+    assert str(first.path) in second.read_status(SETTINGS).error
+    assert not list((tmp_path / "second").iterdir())
+    witness_enrolments(second, first)
+    status = second.read_status(SETTINGS)
     assert status.spent_share == pytest.approx(5 * STEP_SHARE)
     assert status.epsilon == pytest.approx(first.read_status(SETTINGS).epsilon)
     assert str(first.path) in status.describe_spending()
-    assert not list((tmp_path / "second").iterdir())
 
 
 @pytest.mark.parametrize("is_copy", [False, True])
@@ -110,6 +122,7 @@ def test_concurrent_consortia_spend_one_budget(tmp_path, notes_directory, is_cop
         )
         for name in "abcd"
     ]
+    witness_enrolments(*budgets)
     with ThreadPoolExecutor(len(budgets)) as executor:
         assert sum(executor.map(charge_steps, budgets)) == MAX_STEP_COUNT
 
@@ -122,7 +135,8 @@ def test_replacement_directory_shares_the_budget_of_its_predecessor(tmp_path):
     charge_steps(first, 3)
     run_prepare(tmp_path, "a.jsonl", export)
     charge_steps(first, 2)
-    assert charge_steps(enrol_site(tmp_path / "second", tmp_path / "out")) == MAX_STEP_COUNT - 5
+    witness_enrolments(second := enrol_site(tmp_path / "second", tmp_path / "out"), first)
+    assert charge_steps(second) == MAX_STEP_COUNT - 5
     assert charge_steps(first) == 0
 
 
@@ -134,7 +148,7 @@ def test_copy_without_its_original_is_refused_until_the_first_node_runs(tmp_path
     second = enrol_site(tmp_path / "second", copy)
     assert charge_steps(second) == 0
     assert "declare-budget" in second.read_status(SETTINGS).error
-    share_spending(enrol_site(tmp_path / "first", copy))
+    witness_enrolments(second, enrol_site(tmp_path / "first", copy))
     assert charge_steps(second) == MAX_STEP_COUNT - 5
 
 
@@ -164,6 +178,7 @@ def test_entry_of_a_stopped_enrolment_is_unknown_after_a_possible_disk_image(
     tmp_path, notes_directory, monkeypatch, is_rebooted, is_declared
 ):
     running, stopped = (enrol_site(tmp_path / name, notes_directory) for name in ("a", "b"))
+    witness_enrolments(running, stopped)
     assert [charge_steps(budget, 2) for budget in (running, stopped)] == [2, 2]
     if is_rebooted:
         monkeypatch.setattr(shared_spending, "_read_boot_id", lambda: "another boot")
@@ -203,8 +218,10 @@ def test_new_enrolment_with_the_same_budget_file_counts_it_once(
     assert charge_steps(second) == MAX_STEP_COUNT - 5
 
 
-def test_new_import_at_the_same_path_forgets_no_enrolment(tmp_path, notes_directory):
+def test_new_import_at_the_same_path_forgets_no_enrolment(tmp_path, notes_directory, monkeypatch):
     first, second = (enrol_site(tmp_path / name, notes_directory) for name in ("first", "second"))
+    witness_enrolments(first, second)
+    monkeypatch.setattr(History, "is_verified", True)
     assert charge_steps(first, 4) + charge_steps(second, 1) == 5
     shutil.rmtree(notes_directory)
     notes_directory.mkdir()
@@ -216,8 +233,8 @@ def test_new_import_at_the_same_path_forgets_no_enrolment(tmp_path, notes_direct
 
 def test_stricter_consortium_counts_the_other_at_its_own_order(tmp_path, notes_directory):
     first, stricter = enrol_site(tmp_path / "first", notes_directory), PrivacySettings(epsilon=5)
+    witness_enrolments(first, second := enrol_site(tmp_path / "second", notes_directory))
     charge_steps(first, 3)
-    second = enrol_site(tmp_path / "second", notes_directory)
     assert charge_steps(second, settings=stricter) == 0
     share_spending(first)
     expected = first.read_status(stricter).spent_share
@@ -228,22 +245,82 @@ def test_declaration_of_100_percent_holds_for_a_weaker_consortium(tmp_path, note
     first = enrol_site(tmp_path / "first", notes_directory)
     first.declare_spending({"training": 1, "held_out": 0}, SETTINGS)
     share_spending(first)
-    second = enrol_site(tmp_path / "second", notes_directory)
+    witness_enrolments(second := enrol_site(tmp_path / "second", notes_directory), first)
     assert charge_steps(second, settings=PrivacySettings(epsilon=20)) == 0
 
 
-def test_node_records_a_budget_file_of_an_earlier_release_without_a_charge(tmp_path, monkeypatch):
+def start_first_consortium(tmp_path, monkeypatch):
+    """Its site has released five steps without a spending file, as under an earlier release."""
     consortium = BudgetConsortium(tmp_path, monkeypatch)
     assert all(consortium.release_result(STEP) for _ in range(5))
     consortium.stop_sites([0])
-    (notes_directory := tmp_path / "notes").mkdir()
+    (notes_directory := tmp_path / "site" / "notes").mkdir()
     path, copy_paths = consortium.budget.path, consortium.budget.copy_paths
     shared = shared_spending.SharedSpending(path, str(notes_directory), "first")
     consortium.budget = PrivacyBudget(path, copy_paths, shared)
     consortium.start_node()
-    assert charge_steps(enrol_site(tmp_path / "second", notes_directory)) == MAX_STEP_COUNT - 5
+    return consortium, notes_directory
+
+
+def restore_disk_image(consortium, image, monkeypatch):
+    consortium.restore_machine(image, "block_and_reboot")
+    for path in (consortium.directory / "runtime").iterdir():
+        path.unlink()
+    monkeypatch.setattr(shared_spending, "_read_boot_id", lambda: "another boot")
+    consortium.start_node()
+
+
+def test_node_records_a_budget_file_of_an_earlier_release_without_a_charge(tmp_path, monkeypatch):
+    consortium, notes_directory = start_first_consortium(tmp_path, monkeypatch)
+    share_spending(second := enrol_site(tmp_path / "second", notes_directory))
+    consortium.loop.run_for(4)
+    assert charge_steps(second) == MAX_STEP_COUNT - 5
     consortium.loop.run_for(2)
     assert consortium.backup.get_status().spent_share == pytest.approx(MAX_STEP_COUNT * STEP_SHARE)
+
+
+def test_second_enrolment_waits_until_the_first_consortium_has_witnessed_it(tmp_path, monkeypatch):
+    consortium, notes_directory = start_first_consortium(tmp_path, monkeypatch)
+    consortium.set_isolated([0], True)
+    share_spending(second := enrol_site(tmp_path / "second", notes_directory))
+    consortium.loop.run_for(5)
+    assert charge_steps(second) == 0
+    assert "has not recorded this enrolment" in second.read_status(SETTINGS).error
+    consortium.set_isolated([0], False)
+    consortium.loop.run_for(15)
+    assert charge_steps(second) == MAX_STEP_COUNT - 5
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_image_from_before_the_second_enrolment_refunds_nothing(tmp_path, monkeypatch, is_declared):
+    consortium, notes_directory = start_first_consortium(tmp_path, monkeypatch)
+    image = consortium.back_up_machine()
+    share_spending(second := enrol_site(tmp_path / "second", notes_directory))
+    consortium.loop.run_for(4)
+    assert charge_steps(second, 10) == 10
+    for _ in range(2):
+        restore_disk_image(consortium, image, monkeypatch)
+        assert "lost in a restore" in consortium.backup.get_refusal()
+        assert charge_steps(consortium.budget) == 0
+    if is_declared:
+        consortium.budget.declare_spending({"training": 15 * STEP_SHARE, "held_out": 0}, SETTINGS)
+    else:
+        share_spending(second)
+    consortium.loop.run_for(4)
+    assert sum(consortium.release_result(STEP) for _ in range(10)) == MAX_STEP_COUNT - 15
+
+
+def test_false_handover_exceeds_the_budget_by_at_most_the_second_use(tmp_path, monkeypatch):
+    """The operator declares that the first node never runs again, and then restores it."""
+    consortium, notes_directory = start_first_consortium(tmp_path, monkeypatch)
+    image = consortium.back_up_machine()
+    consortium.stop_sites([0])
+    second = enrol_site(tmp_path / "second", notes_directory)
+    assert charge_steps(second) == 0
+    second.declare_spending({"training": 0, "held_out": 0}, SETTINGS)
+    assert charge_steps(second) == MAX_STEP_COUNT - 5
+    restore_disk_image(consortium, image, monkeypatch)
+    assert charge_steps(consortium.budget) <= MAX_STEP_COUNT - 5
 
 
 def test_corrupt_spending_file_stops_releases(tmp_path, notes_directory):
@@ -264,4 +341,7 @@ def test_crash_during_a_write_is_no_restore(tmp_path, notes_directory, monkeypat
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
         patch.setattr(spending_file, "write_file", write_and_crash)
         charge_steps(enrol_site(tmp_path / "first", notes_directory))
-    assert charge_steps(enrol_site(tmp_path / "second", notes_directory)) == MAX_STEP_COUNT - 1
+    second = enrol_site(tmp_path / "second", notes_directory)
+    assert "has not recorded this enrolment" in second.read_status(SETTINGS).error
+    second.declare_spending({"training": 0, "held_out": 0}, SETTINGS)
+    assert charge_steps(second) == MAX_STEP_COUNT - 1

@@ -229,8 +229,10 @@ class BudgetBackup:
     def _is_spending_reserved(self, splits: Sequence[Split]) -> bool:
         if self._is_closed or self._result is None or self._result.forecast is None:
             return False
-        costs = self._result.forecast.spent.costs
-        return self._reservations.permit.allows_release({split: costs[split] for split in splits})
+        spent, permit = self._result.forecast.spent, self._reservations.permit
+        return spent.other_enrolment_ids <= permit.witnessed_enrolment_ids and (
+            permit.allows_release({split: spent.costs[split] for split in splits})
+        )
 
     def _record_lost_state(self) -> None:
         """The replica clears its flag when it rejoins, which can precede the next exchange."""
@@ -289,7 +291,8 @@ class BudgetBackup:
                 or stored.step_offset != self._replica.witnessed.anchor.step_offset
                 or not covers_costs(stored.costs, required.costs)
             )
-        if is_due:
+        named_ids = own.other_enrolment_ids if own else frozenset()
+        if is_due or requested.other_enrolment_ids - named_ids:
             self._has_requested = True
             reservations.request_reservation(requested)
 
@@ -319,6 +322,7 @@ class BudgetBackup:
             self._reservations.own_entry.guarantee,
             0 if self.is_verified else self._get_token_position(),
             may_be_unlisted(self.manifest, self._context.site),
+            self._reservations.permit.witnessed_enrolment_ids,
         )
         tests_writing = self._tests_writing or self.storage_error is not None
         self._tests_writing = False

@@ -44,6 +44,7 @@ class ExchangeRequest(NamedTuple):
     # The number of this site's committed steps.
     token_position: int = 0
     may_be_unlisted: bool = False
+    witnessed_enrolment_ids: frozenset[str] = frozenset()
 
 
 class ExchangeResult(NamedTuple):
@@ -87,7 +88,9 @@ class BudgetExchange:
         try:
             with files.edit_history(tests_writing) as history:
                 lacked_costs = self._update_history(history, request)
-                self._budget.share_spending(history, request.settings)
+                self._budget.share_spending(
+                    history, request.settings, request.witnessed_enrolment_ids
+                )
         except StorageError as error:
             write_error, history = str(error), files.read_history()
         else:
@@ -157,6 +160,7 @@ class BudgetExchange:
     ) -> None:
         """Count all of `reservation` as spent, unless the files show its use."""
         run_id, use = reservation.run_id, history.reservation_use
+        history.add_enrolments(reservation.other_enrolment_ids)
         if run_id >= history.declaration.run_id:
             # The declaration came from a backup, and says nothing about the runs after it.
             history.declaration = history.declaration._replace(state=DeclarationState.FINAL)

@@ -36,6 +36,8 @@ class SpendingEntry(msgspec.Struct, frozen=True):
     has_successor: bool = False
     # The committed private visits, which pace what is left of the budget.
     visit_count: int = 0
+    # The other enrolments that its consortium knows of, or learns of before its first release.
+    known_enrolment_ids: tuple[str, ...] = ()
 
 
 class NotesSpending(msgspec.Struct):

@@ -1,7 +1,7 @@
 """A site's lifetime privacy budget. This module does not import torch."""
 
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -80,12 +80,17 @@ class PrivacyBudget:
             others = self.shared.read_others(history, accountant)
             return others.add_history(history, split, accountant)
 
-    def share_spending(self, history: History, settings: PrivacySettings) -> None:
-        """Record `history` in the notes directory. Call it within `files.edit_history`."""
+    def share_spending(
+        self, history: History, settings: PrivacySettings, witnessed_ids: Collection[str] = ()
+    ) -> None:
+        """Record `history` in the notes directory. Call it within `files.edit_history`.
+
+        `witnessed_ids` are the other enrolments that a witnessed reservation names.
+        """
         if settings.enabled or history.charges or history.bounds:
             accountant = create_filter(settings.epsilon, settings.delta)
             is_known = self._describe_unknown_spending(history) is None
-            self.shared.publish_costs(history, accountant, is_known)
+            self.shared.publish_costs(history, accountant, is_known, witnessed_ids)
 
     def read_status(
         self, settings: PrivacySettings, has_unrecorded_period: bool = False

@@ -5,6 +5,8 @@ journal/privacy-reservations.md has the measurements behind the constants.
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.protocol.reservations import Reservation, compute_bound
@@ -37,7 +39,8 @@ class Forecast(NamedTuple):
 def forecast_spending(history: History, settings: PrivacySettings) -> Forecast:
     accountant = create_filter(settings.epsilon, settings.delta)
     totals = history.compute_totals(accountant.order)
-    spent = Reservation(totals, history.run_id, history.visit_count)
+    other_ids = frozenset(history.other_enrolment_ids)
+    spent = Reservation(totals, history.run_id, history.visit_count, other_enrolment_ids=other_ids)
     if not (visit_share := _estimate_visit_share(history, settings)):
         return Forecast(spent, spent, spent, spent)
     ratios = _estimate_order_ratios(history, totals["training"], accountant.order)
@@ -47,7 +50,7 @@ def forecast_spending(history: History, settings: PrivacySettings) -> Forecast:
             order: compute_bound(totals["training"], order) + share * accountant.limit * ratio
             for order, ratio in ratios.items()
         }
-        return Reservation(totals | {"training": curve}, history.run_id, history.visit_count, share)
+        return replace(spent, costs=totals | {"training": curve}, unused_share=share)
 
     one_visit = several_visits = add_share(RESERVATION_MARGIN * visit_share)
     if not history.forfeited_share and one_visit.unused_share < MAX_UNUSED_SHARE:

@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -129,6 +129,8 @@ class History(msgspec.Struct):
     example_share: ExampleShare = ExampleShare()
     # The strictest one under which the site has enrolled in any consortium.
     guarantee: Guarantee | None = None
+    # The other enrolments that have used the same notes, sorted.
+    other_enrolment_ids: tuple[str, ...] = ()
 
     @property
     def committed_visit_count(self) -> int:
@@ -176,6 +178,9 @@ class History(msgspec.Struct):
         last_id = max(self.run_id, after_id)
         self.run_id = now_us if now_us > last_id else last_id + 1 + now_us % 1000
         return self.run_id
+
+    def add_enrolments(self, enrolment_ids: Iterable[str]) -> None:
+        self.other_enrolment_ids = tuple(sorted({*self.other_enrolment_ids, *enrolment_ids}))
 
     def add_bounds(self, bounds: Mapping[BoundKey, float]) -> None:
         """Keep only the bounds that the charges and the other bounds do not already reach."""
@@ -233,6 +238,8 @@ class History(msgspec.Struct):
                 own |= {key: max(item, own.get(key, item)) for key, item in value.items()}
             elif name == "guarantee":
                 self.guarantee = select_stricter(own, value)
+            elif name == "other_enrolment_ids":
+                self.add_enrolments(value)
             else:
                 setattr(self, name, max(own, value))
 

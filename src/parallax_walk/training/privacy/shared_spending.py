@@ -5,7 +5,7 @@ See journal/budget-follows-notes.md.
 
 import contextlib
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -24,6 +24,20 @@ from parallax_walk.training.privacy.plan import create_budget_error
 _COPY_SUFFIX = ".notes.json"
 # At the default delta, every epsilon from 2 up selects an order of at most this.
 _MAX_PRECOMPUTED_ORDER = 16
+_REMEDY = (
+    "so the site neither trains nor reports; start that node on these notes or, if it never runs "
+    "again, have its site removed from its consortium and run `parallax site declare-budget`"
+)
+_UNKNOWN_MESSAGE = (
+    "the spent privacy budget is unknown: these notes were also used as {}, whose recorded "
+    f"spending predates a copy, a restore or a reboot, or is for a weaker limit, {_REMEDY}"
+)
+_UNINFORMED_MESSAGE = (
+    "the privacy budget is not shared yet: these notes were also used as {}, whose consortium has "
+    f"not recorded this enrolment, {_REMEDY}"
+)
+# Stands for an enrolment that only a reservation or the budget file names. It is unconfirmed.
+_LOST_ENTRY = SpendingEntry(0, "lost in a restore", {split: {2: 0.0} for split in SPLITS})
 
 Entries = dict[str, SpendingEntry]
 
@@ -98,7 +112,12 @@ class SharedSpending:
 
     @contextlib.contextmanager
     def _record_costs(
-        self, history: History, accountant: RenyiFilter, is_known: bool = True, max_order: int = 0
+        self,
+        history: History,
+        accountant: RenyiFilter,
+        is_known: bool = True,
+        max_order: int = 0,
+        witnessed_ids: Collection[str] = (),
     ) -> Iterator[OtherSpending]:
         """Lock out the other enrolments, and store the costs of `history` unless the block raises.
 
@@ -110,28 +129,41 @@ class SharedSpending:
         with self._file.edit_spending() as spending:
             entries = spending.entries
             self._join_entries(entries, history, accountant)
+            history.add_enrolments(self._select_others(entries))
             yield self._sum_others(entries, accountant)
             orders = {min(entry.costs["training"]) for entry in entries.values()}
             orders = {max(accountant.order, order) for order in (*orders, *range(max_order + 1))}
             self._update_own_entry(entries, history, accountant, sorted(orders), is_known)
+            own = entries[self._enrolment_id]
+            known_ids = tuple(sorted({*own.known_enrolment_ids, *witnessed_ids}))
+            _set_entry(entries, self._enrolment_id, replace(own, known_enrolment_ids=known_ids))
 
-    def publish_costs(self, history: History, accountant: RenyiFilter, is_known: bool) -> None:
+    def publish_costs(
+        self,
+        history: History,
+        accountant: RenyiFilter,
+        is_known: bool,
+        witnessed_ids: Collection[str],
+    ) -> None:
         """Store the costs also for a later consortium that has a stricter limit."""
         if self._file is not None and self._file.path.parent.is_dir():
-            with self._record_costs(history, accountant, is_known, _MAX_PRECOMPUTED_ORDER):
+            with self._record_costs(
+                history, accountant, is_known, _MAX_PRECOMPUTED_ORDER, witnessed_ids
+            ):
                 pass
 
     def apply_declaration(
         self, history: History, accountant: RenyiFilter, shares: Mapping[Split, float]
     ) -> dict[Split, float]:
-        """End the entries whose spending is unknown, and return `shares` less all ended ones."""
+        """End the entries that prevent releases, and return `shares` less all ended ones."""
         entries: Entries = {}
-        if self._file is not None and self.read_entries().keys() - {self._enrolment_id}:
+        enrolment_ids = {*self.read_entries(), *history.other_enrolment_ids}
+        if self._file is not None and enrolment_ids - {self._enrolment_id}:
             with self._file.edit_spending() as spending:
                 entries = spending.entries
                 self._join_entries(entries, history, accountant)
                 for key, entry in self._select_others(entries).items():
-                    if _is_unknown(entry, accountant.order):
+                    if _is_unknown(entry, accountant.order) or self._is_uninformed(entry):
                         costs = {
                             split: known | {accountant.order: _get_bound(known, accountant.order)}
                             for split, known in entry.costs.items()
@@ -150,10 +182,16 @@ class SharedSpending:
     def _select_others(self, entries: Entries) -> Entries:
         return {key: entry for key, entry in entries.items() if key != self._enrolment_id}
 
+    def _is_uninformed(self, entry: SpendingEntry) -> bool:
+        """Return whether that enrolment could forget this one in a restore, and spend its share."""
+        return not entry.has_ended and self._enrolment_id not in entry.known_enrolment_ids
+
     def _join_entries(self, entries: Entries, history: History, accountant: RenyiFilter) -> None:
         """Mark the entries that may be outdated, and take over that of a former enrolment."""
         if self._file is None:
             return
+        for lost_id in {*history.other_enrolment_ids} - {*entries, self._enrolment_id}:
+            entries[lost_id] = _LOST_ENTRY
         # A restore from a disk image keeps every ctime, but needs a reboot or a new mount.
         for key, entry in self._select_others(entries).items():
             if entry.boot_id != self._read_boot_and_mount_id():
@@ -198,8 +236,14 @@ class SharedSpending:
             for split in SPLITS:
                 for order, cost in costs[split].items():
                     costs[split][order] = max(cost, _get_bound(previous.costs[split], order))
-        visit_count = history.committed_visit_count
-        entry = SpendingEntry(0, self._budget_file, costs, boot_id, visit_count=visit_count)
+        entry = SpendingEntry(
+            0,
+            self._budget_file,
+            costs,
+            boot_id,
+            visit_count=history.committed_visit_count,
+            known_enrolment_ids=(previous.known_enrolment_ids if previous else tuple(entries)),
+        )
         _set_entry(entries, self._enrolment_id, entry)
 
     def _sum_others(self, entries: Entries, accountant: RenyiFilter) -> OtherSpending:
@@ -212,19 +256,19 @@ class SharedSpending:
             for split in SPLITS
         }
         budget_files = tuple(sorted({entry.budget_file for entry in others.values()}))
-        names = ", ".join(
-            f"{key} ({entry.budget_file})"
-            for key, entry in others.items()
-            if _is_unknown(entry, order)
-        )
-        error = (
-            f"the spent privacy budget is unknown: these notes were also used as {names}, whose "
-            "recorded spending predates a copy, a restore or a reboot, or is for a weaker limit, "
-            "so the site neither trains nor reports; start that node on these notes or, if it "
-            "never runs again, run `parallax site declare-budget`"
-        )
+        error = None
+        if names := _list_names(others, partial(_is_unknown, order=order)):
+            error = _UNKNOWN_MESSAGE.format(names)
+        elif names := _list_names(others, self._is_uninformed):
+            error = _UNINFORMED_MESSAGE.format(names)
         visit_count = sum(entry.visit_count for entry in others.values())
-        return OtherSpending(costs, budget_files, error if names else None, visit_count)
+        return OtherSpending(costs, budget_files, error, visit_count)
+
+
+def _list_names(entries: Entries, predicate: Callable[[SpendingEntry], bool]) -> str:
+    return ", ".join(
+        f"{key} ({entry.budget_file})" for key, entry in entries.items() if predicate(entry)
+    )
 
 
 def _set_entry(entries: Entries, key: str, entry: SpendingEntry) -> None:
