@@ -85,6 +85,8 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
     serial: int = 0
     # Set if the site had not verified its spending, as no release before 0.5.0 did.
     is_lower_bound: bool = False
+    # The other enrolments that use the site's notes, which a restored disk may not show.
+    other_enrolment_ids: frozenset[str] = frozenset()
 
     @property
     def is_migrated(self) -> bool:
@@ -112,6 +114,7 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
             step_offset=min(self.step_offset, other.step_offset),
             serial=0,
             is_lower_bound=self.is_lower_bound and other.is_lower_bound,
+            other_enrolment_ids=self.other_enrolment_ids | other.other_enrolment_ids,
         )
 
 
@@ -131,6 +134,11 @@ class ReleasePermit:
     @property
     def newest(self) -> Reservation | None:
         return self._reservations[-1] if self._reservations else None
+
+    @property
+    def witnessed_enrolment_ids(self) -> frozenset[str]:
+        """Every later reservation of the site includes these."""
+        return self._reservations[0].other_enrolment_ids if self._has_witnessed else frozenset()
 
     def record_request(self, reservation: Reservation) -> None:
         self._reservations.append(reservation)
