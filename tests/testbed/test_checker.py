@@ -10,7 +10,7 @@ from parallax_walk.testbed.checks.checker import find_violations
 from parallax_walk.testbed.checks.history import FiredFault, History, Read, Saved
 from parallax_walk.testbed.checks.ledger import MergedLedger, combine_ledgers, merge_ledgers
 from parallax_walk.testbed.cluster.consortium import create_walk_settings, enrol_sites
-from parallax_walk.testbed.report import measure_stalls, summarize_walk
+from parallax_walk.testbed.report import measure_stalls, summarize_visits, summarize_walk
 from parallax_walk.testbed.scenario import create_scenario
 
 SCENARIO = create_scenario(site_count=4, train_ms=500.0, duration_s=200.0)
@@ -162,6 +162,19 @@ def test_report_figures(manifest):
     assert figures["ceiling_share_complete_rounds"] == pytest.approx(35.5 * 0.5 / 36)
     assert (figures["overhead_ms_p50"], figures["max_visit_gap_hops"]) == (500, 4)
     assert not figures["walk_running_at_end"]
+
+
+def test_dropped_visits_exclude_those_that_may_still_be_committed(manifest):
+    history, ledger = create_run(manifest)
+    starts = [(save.author, save.step, save.t - 2) for save in history.saves]
+    # A repeated visit, one that is never committed, and one that is too recent to judge.
+    starts += [("s000", 5, 0.5), ("s001", 99, 50), ("s002", 99, 199)]
+    history.events = [
+        {"event": "training_started", "site": site, "data_position": position, "t": t}
+        for site, position, t in sorted(starts, key=lambda start: start[2])
+    ]
+    figures = summarize_visits(manifest, history, [row.record for row in ledger.rows], 200)
+    assert figures == {"dropped_visit_share": 2 / 42, "visit_start_to_save_s_p50": 2}
 
 
 def test_late_save_under_lookahead_is_no_stall(manifest):

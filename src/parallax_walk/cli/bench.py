@@ -53,6 +53,15 @@ def print_progress(message: str) -> None:
     typer.echo(message, err=True)
 
 
+def print_figure(name: str, value: Any) -> None:
+    if isinstance(value, dict):
+        print(name)
+        for key, item in value.items():
+            print_figure(f"  {key}", item)
+    else:
+        print(f"{name:32}{value}")
+
+
 def print_report_and_exit(report: dict[str, Any], as_json: bool) -> None:
     violations = report["violations"]
     if as_json:
@@ -61,7 +70,7 @@ def print_report_and_exit(report: dict[str, Any], as_json: bool) -> None:
         figures = json.loads(json.dumps(report), parse_float=lambda text: round(float(text), 4))
         for name, value in figures.items():
             if name not in ("violations", "reads_by_kind"):
-                print(f"{name:32}{value}")
+                print_figure(name, value)
         print(f"{'violations':32}{len(violations)}")
         for violation in violations[:MAX_PRINTED_VIOLATIONS]:
             print(f"  {violation}")

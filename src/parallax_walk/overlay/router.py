@@ -1,5 +1,6 @@
 """Source-routed multicast: a payload crosses each link of its tree once."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -83,6 +84,9 @@ class Router:
         self._site = site
         self._send_frame = send_frame
         self._defer = defer
+        # The frames that were sent or relayed, by the second byte of the payload: its message tag.
+        self.frame_counts: Counter[bytes] = Counter()
+        self.byte_counts: Counter[bytes] = Counter()
 
     def send(self, branch: Branch, payload: bytes, is_control: bool) -> None:
         self._forward(self._site, branch, memoryview(payload), is_control)
@@ -114,6 +118,7 @@ class Router:
             origin, is_control, branch.is_destination, branch.children, payload, is_urgent
         )
         priority = max(TOKEN_PRIORITY, min(branch.priority, LOWEST_PRIORITY))
-        self._send_frame(
-            branch.site, _ENCODER.encode(envelope), CONTROL_PRIORITY if is_control else priority
-        )
+        frame, tag = _ENCODER.encode(envelope), bytes(payload[1:2])
+        self.frame_counts[tag] += 1
+        self.byte_counts[tag] += len(frame)
+        self._send_frame(branch.site, frame, CONTROL_PRIORITY if is_control else priority)

@@ -18,7 +18,7 @@ from parallax_walk.testbed.checks.history import FiredFault, History, Read, Save
 from parallax_walk.testbed.checks.ledger import MergedLedger, merge_ledgers
 from parallax_walk.testbed.cluster.events import encode_lines
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
-from parallax_walk.testbed.cluster.usage import Usage, UsageMeter, read_sent_byte_counts
+from parallax_walk.testbed.cluster.usage import Usage, UsageMeter, read_node_counters
 from parallax_walk.testbed.faults.injector import FaultInjector
 from parallax_walk.testbed.readers import run_readers
 from parallax_walk.testbed.scenario import Scenario
@@ -79,11 +79,12 @@ async def apply_load(
     )
     try:
         meter = await asyncio.to_thread(UsageMeter, cluster)
-        start_byte_counts = await read_sent_byte_counts(cluster)
+        start_counters = await read_node_counters(cluster)
         event_count = save_count = 0
         while (remaining_s := start_time + scenario.duration_s - time.time()) > 0:
             await asyncio.sleep(min(remaining_s, PROGRESS_INTERVAL_S))
             cluster.check_services()
+            await asyncio.to_thread(meter.sample_processes)
             if background.done():
                 background.result()
             save_count += sum(event["event"] == "saved" for event in cluster.events[event_count:])
@@ -92,9 +93,12 @@ async def apply_load(
     finally:
         background.cancel()
         await asyncio.gather(background, return_exceptions=True)
-    byte_counts = await read_sent_byte_counts(cluster) - start_byte_counts
+    counters = await read_node_counters(cluster) - start_counters
     usage = await asyncio.to_thread(meter.measure_usage)
-    usage.byte_count = max(usage.byte_count, byte_counts.total())
+    for (_, name), count in counters.items():
+        usage.counters[name] = usage.counters.get(name, 0) + count
+    if cluster.network.has_direct_links:
+        usage.byte_count = max(usage.byte_count, usage.counters.get("bytes_sent", 0))
     return reads, injector.fired_faults, usage
 
 
@@ -134,6 +138,7 @@ def write_results(
         "duration_s": scenario.duration_s,
         "violations": find_violations(scenario, manifest, history, ledger),
         **walk,
+        **report.summarize_visits(manifest, history, records, scenario.duration_s),
         **report.summarize_publication(history),
         **report.summarize_reads(history),
         **figures,

@@ -2,12 +2,14 @@
 
 import bisect
 import itertools
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
+from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.testbed.checks.history import FiredFault, History, Read, Saved
 from parallax_walk.testbed.checks.visit_gaps import measure_gaps
@@ -37,6 +39,7 @@ def summarize_walk(
     def sum_visit_time(selected: Iterable[Saved]) -> float:
         return sum(visit_s[s.author] * s.step_count / s.planned_step_count for s in selected)
 
+    late_saves = [save for save in saves if save.t > duration_s / 2]
     last_round = max((save.round for save in saves), default=0)
     complete = [save for save in saves if save.round < last_round]
     early_steps = {record.step for record in records if record.visit and record.visit.ancestor}
@@ -60,6 +63,8 @@ def summarize_walk(
         "saved_updates": len(saves),
         "updates_per_hour": len(saves) * 3600 / duration_s,
         "ceiling_share": sum_visit_time(saves) / duration_s,
+        "second_half_updates_per_s": len(late_saves) / (duration_s / 2),
+        "second_half_computing_sites": sum_visit_time(late_saves) / (duration_s / 2),
         "complete_rounds": len({save.round for save in complete}),
         "ceiling_share_complete_rounds": compute_ratio(
             sum_visit_time(complete), complete[-1].t if complete else 0
@@ -85,6 +90,37 @@ def summarize_walk(
             event["t"] > 0 for event in history.select_events("regeneration_started")
         ),
         "walk_running_at_end": bool(saves) and saves[-1].t >= running_since,
+    }
+
+
+def summarize_visits(
+    manifest: Manifest, history: History, records: Sequence[Record], duration_s: float
+) -> dict[str, Any]:
+    """A visit that reaches its worker is charged. It is dropped unless its update is committed.
+
+    Only the last visit at a data position can be. One that may still be waiting is not counted.
+    """
+    saved_t = {save.slot: save.t for save in history.saves}
+    committed = {
+        (manifest.sites[record.author].site_id, record.visit.data_position): record.slot
+        for record in records
+        if record.visit
+    }
+    starts = [
+        ((event["site"], event["data_position"]), event["t"])
+        for event in history.select_events("training_started")
+    ]
+    last_t = dict(starts)
+    waits_s = [
+        saved_t[slot] - last_t[key]
+        for key, slot in committed.items()
+        if slot in saved_t and key in last_t
+    ]
+    decided_t = duration_s - max(waits_s, default=duration_s)
+    is_dropped = [key not in committed or t < last_t[key] for key, t in starts if t <= decided_t]
+    return {
+        "dropped_visit_share": compute_ratio(sum(is_dropped), len(is_dropped)),
+        "visit_start_to_save_s_p50": compute_percentile(waits_s, 50),
     }
 
 
@@ -172,8 +208,24 @@ def summarize_usage(hosts: Sequence[Usage], update_count: int) -> dict[str, Any]
     core_shares = [share for host in hosts for share in host.node_core_shares]
     pss_mb = [size for host in hosts for size in host.node_pss_mb]
     rss_mb = [size for host in hosts for size in host.node_rss_mb]
+    core_s, counters = Counter[str](), Counter[str]()
+    for host in hosts:
+        core_s.update(host.core_s_by_kind)
+        counters.update(host.counters)
+
+    def divide_counters(values: Counter[str], prefix: str = "") -> dict[str, float | None]:
+        return {
+            name.removeprefix(prefix): compute_ratio(value, update_count)
+            for name, value in values.most_common()
+            if name.startswith(prefix)
+        }
+
     return {
         "bytes_per_update": compute_ratio(sum(host.byte_count for host in hosts), update_count),
+        "bytes_per_update_by_message": divide_counters(counters, "bytes_sent."),
+        "frames_per_update_by_message": divide_counters(counters, "frames_sent."),
+        "core_s_per_update": compute_ratio(core_s.total(), update_count),
+        "core_s_per_update_by_process": divide_counters(core_s),
         "host_count": len(hosts),
         "host_core_count": sum(host.core_count for host in hosts),
         "host_cpu_share": compute_ratio(sum(host.host_cpu_share for host in hosts), len(hosts)),
@@ -182,6 +234,9 @@ def summarize_usage(hosts: Sequence[Usage], update_count: int) -> dict[str, Any]
         "total_memory_mb": sum(host.total_memory_mb for host in hosts),
         "node_memory_mb": compute_ratio(sum(pss_mb), len(pss_mb)),
         "node_memory_mb_max": max(pss_mb, default=None),
+        "trainer_memory_mb": compute_percentile(
+            (size for host in hosts for size in host.trainer_pss_mb), 50
+        ),
         "idle_node_cpu_share": compute_percentile(core_shares, 50),
         "idle_node_memory_mb": compute_percentile(pss_mb, 50),
         "idle_node_rss_mb": compute_percentile(rss_mb, 50),

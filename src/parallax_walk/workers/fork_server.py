@@ -49,7 +49,7 @@ def run_fork_server(
     gc.collect()
     gc.freeze()
     release_free_memory()
-    signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    signal.signal(signal.SIGCHLD, lambda *_: _reap_workers())
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
 
     with _create_listener(socket_path) as listener:
@@ -59,6 +59,7 @@ def run_fork_server(
                 with connection:
                     if _fork_worker():
                         try:
+                            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
                             listener.close()
                             _discard_output()
                             serve_connection(connection, preloaded)
@@ -95,6 +96,13 @@ def _fork_worker() -> bool:
     except OSError as error:
         print(f"cannot fork a worker: {error}", file=sys.stderr)
         return False
+
+
+def _reap_workers() -> None:
+    """Unlike ignoring SIGCHLD, this adds their CPU time to the children's time of this process."""
+    with contextlib.suppress(ChildProcessError):
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
 
 
 def _discard_output() -> None:

@@ -1,6 +1,7 @@
 """Passes visits and their weights to one training worker. This module does not import torch."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -11,6 +12,8 @@ from parallax_walk.training.update import DeltasCallback
 from parallax_walk.workers.connection import WorkerConnection
 from parallax_walk.workers.messages import Cancel, Load, Rounded, Train
 from parallax_walk.workers.weight_buffer import SharedWeights
+
+logger = logging.getLogger(__name__)
 
 # A copy of this many pages blocks the event loop for a few milliseconds at most.
 _MAX_INLINE_PAGE_COUNT = 1024
@@ -102,6 +105,7 @@ class VisitRunner:
             self._send_load(shared)
             return
         visit.is_sent = self.is_worker_busy = True
+        logger.info("training_started", extra={"fields": {"data_position": visit.data_position}})
         self.connection.send(
             Train(
                 shared, visit.settings, visit.step, visit.data_position, visit.deadline, visit.age

@@ -69,6 +69,16 @@ class Network:
         """Call `handler(origin, message)` for each message of `message_type`."""
         self._handlers.setdefault(message_type, []).append(handler)
 
+    def get_traffic_counters(self) -> dict[str, int]:
+        """Return the frames and bytes that this site has sent or relayed, by message type."""
+        router, counters = self._router, {}
+        for message_type in self._handlers:
+            tag, name = encode_message(message_type.__struct_config__.tag), message_type.__name__
+            if tag in router.frame_counts:
+                counters[f"frames_sent.{name}"] = router.frame_counts[tag]
+                counters[f"bytes_sent.{name}"] = router.byte_counts[tag]
+        return counters
+
     def receive_frame(self, neighbor: int, frame: bytes) -> None:
         try:
             self._router.receive_frame(frame, self._deliver_payload)

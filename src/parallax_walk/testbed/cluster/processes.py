@@ -90,6 +90,9 @@ class ProcessGroup:
         self._services[name] = process
         return process.pid
 
+    def get_service_pids(self) -> dict[str, int]:
+        return {name: process.pid for name, process in self._services.items()}
+
     def check_services(self) -> None:
         for name, process in self._services.items():
             if process.poll() is not None:
