@@ -52,7 +52,7 @@ def get_node_status(
         reachable_count=len(view.reachable),
         live_neighbors=_get_site_ids(context, live),
         down_neighbors=_get_site_ids(context, [item for item in configured if item not in live]),
-        counters=dict(context.event_counts),
+        counters=dict(context.event_counts) | context.network.get_traffic_counters(),
         held_versions=describe_held_versions(context.manifest, anchor.review),
         consecutive_held_count=anchor.review.consecutive_held_count,
         evaluating_step=anchor.staged.step if is_verdict_pending(anchor) else None,
