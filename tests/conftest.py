@@ -24,6 +24,7 @@ def user_state_directory(tmp_path_factory):
     """Give each test its own registry of withdrawal lists. It is created on first use."""
     path = tmp_path_factory.getbasetemp() / "user-state" / uuid.uuid4().hex
     os.environ["XDG_STATE_HOME"] = str(path)
+    os.environ["PARALLAX_SHARED_STATE_DIRECTORY"] = f"{path}-shared"
 
 
 @pytest.fixture(scope="session")

@@ -9,9 +9,7 @@ from contextlib import closing
 import pytest
 from typer.testing import CliRunner
 
-from parallax_walk.admin.notes_check import find_notes_problem
 from parallax_walk.cli.data import data_app
-from parallax_walk.config.loading import load_node_config
 from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.notes import site_store
 from parallax_walk.notes.removal import remove_notes
@@ -49,6 +47,7 @@ def running_node(tmp_path):
 def test_database_file_has_every_confirmed_change(tmp_path, running_node):
     prepare_export(tmp_path, NIGHT)
     copy_backup_files(tmp_path / "out", tmp_path / "backup/out")
+    run_data_command("erase", tmp_path / "backup/out", "--confirm-restore")
     assert read_all_notes(tmp_path / "backup") == ["<kept>", "<new>", "<withdrawn>"]
     run_remove(tmp_path, "--patient=eAbC3")
     assert (tmp_path / "out/notes.sqlite-wal").stat().st_size == 0
@@ -152,6 +151,7 @@ def test_backup_is_restored_beside_the_log_of_an_interrupted_import(
     with pytest.raises(StorageError, match="empty directory"):
         read_all_notes(tmp_path / "restored")
     (directory / "notes.sqlite-wal").unlink()
+    run_data_command("erase", directory, "--confirm-restore")
     assert read_all_notes(tmp_path / "restored") == ["<kept>", "<withdrawn>"]
 
 
@@ -208,7 +208,8 @@ def test_removal_from_a_directory_that_the_site_has_never_used_asks(volumes, mon
         for path in old.glob("privacy-budget.withdrawals.*"):
             shutil.move(path, new)
     else:
-        os.unlink(str(error.value).rpartition("the link ")[2])
+        for link in str(error.value).rpartition("the links ")[2].split():
+            os.unlink(link)
     notes = read_training_notes(open_site_notes(site, new / "out"))
     assert "<kept>" in notes and (len(notes) > 1) == (answer == "unlink")
 
@@ -241,19 +242,54 @@ def test_removal_by_another_user_exits_3_until_it_reaches_the_site(volumes, monk
     assert read_training_notes(open_site_notes(site, new / "out")) == ["<kept>"]
 
 
-def test_removal_by_the_owner_that_finds_no_site_names_its_limit(volumes):
-    report = run_remove(volumes[1], "--patient=eAbC3")
-    assert report["error"] is None and "--config" in report["hints"][0]
+@pytest.mark.parametrize("parent_index", [0, 2], ids=["site directory", "other volume"])
+def test_removal_without_a_site_stops_the_notes_that_another_user_prepares(
+    volumes, monkeypatch, parent_index
+):
+    site, old, new = volumes[0], volumes[1], volumes[parent_index]
+    assert "--config" in run_remove(old, "--patient=eAbC3")["hints"][0]
+    monkeypatch.setenv("XDG_STATE_HOME", str(site / "state"))
+    prepare_export(new)
+    with pytest.raises(ConfigurationError, match="has notes that"):
+        open_site_notes(site, new / "out")
+    run_data_command("erase", old / "out", "--config", site / "node.toml")
+    assert read_training_notes(open_site_notes(site, new / "out")) == ["<kept>"]
 
 
-def restore_site_after_a_removal(site, has_earlier_removal):
+def test_unreadable_list_of_another_user_stops_new_notes(volumes):
+    site, old, new = volumes
+    remove_and_relocate(old, new)
+    (old / "privacy-budget.withdrawals.sqlite").write_bytes(b"unreadable" * 100)
+    with pytest.raises(ConfigurationError, match="cannot read"):
+        open_site_notes(site, new / "out")
+
+
+def test_removal_that_finds_no_site_and_no_registry_exits_3(volumes, monkeypatch):
+    monkeypatch.setenv("PARALLAX_SHARED_STATE_DIRECTORY", str(volumes[0] / "absent/registry"))
+    result = CliRunner().invoke(data_app, ["remove", f"{volumes[1]}/out", "--patient=eAbC3"])
+    assert result.exit_code == 3 and "--config" in result.stderr
+
+
+def restore_changed_files(backup, site):
+    """As `rsync --archive --delete` does."""
+    for path in [path for path in site.rglob("*") if path.is_file()]:
+        if not (source := backup / path.relative_to(site)).exists():
+            path.unlink()
+        elif source.stat().st_mtime_ns != path.stat().st_mtime_ns:
+            shutil.copy2(source, path)
+
+
+def restore_site_after_a_removal(site, has_earlier_removal, is_incremental=False):
     prepare_export(site, EXPORT + b"3,3,<third>\n" * has_earlier_removal)
     if has_earlier_removal:
         run_remove(site, "--patient=3")
     backup = shutil.copytree(site, site.with_name("backup"), symlinks=True)
     run_remove(site, "--patient=eAbC3")
-    shutil.rmtree(site)
-    shutil.copytree(backup, site, symlinks=True)
+    if is_incremental:
+        restore_changed_files(backup, site)
+    else:
+        shutil.rmtree(site)
+        shutil.copytree(backup, site, symlinks=True)
 
 
 @pytest.mark.parametrize("has_earlier_removal", [False, True])
@@ -270,19 +306,24 @@ def test_removal_holds_after_the_whole_site_is_restored(
 
 
 @pytest.mark.parametrize("has_earlier_removal", [False, True])
-def test_restore_that_leaves_no_later_list_is_reported_until_it_is_confirmed(
-    volumes, monkeypatch, caplog, has_earlier_removal
+@pytest.mark.parametrize("is_incremental", [False, True])
+def test_notes_that_are_restored_with_every_list_are_refused_until_it_is_confirmed(
+    volumes, monkeypatch, has_earlier_removal, is_incremental
 ):
+    # The service's home directory is the site's directory.
     monkeypatch.setenv("XDG_STATE_HOME", str((site := volumes[0]) / "state"))
-    restore_site_after_a_removal(site, has_earlier_removal)
-    notes, config = open_site_notes(site, "out"), load_node_config(site / "node.toml").notes
-    assert "--confirm-restore" in caplog.text
+    restore_site_after_a_removal(site, has_earlier_removal, is_incremental)
+    with pytest.raises(ConfigurationError, match="--confirm-restore"):
+        open_site_notes(site, "out")
     assert "--confirm-restore" in run_prepare(site, "a.csv", NIGHT)["notices"][0]
     run_remove(site, "--patient=eAbC3")
     assert "--confirm-restore" in run_data_command("erase", site / "out")["error"]
-    assert "--confirm-restore" in find_notes_problem(config, notes)[1]
+    with pytest.raises(ConfigurationError, match="--confirm-restore"):
+        open_site_notes(site, "out")
     for options in (["--confirm-restore"], []):
         assert run_data_command("erase", site / "out", *options)["error"] is None
+    notes = read_training_notes(open_site_notes(site, "out"))
+    assert "<kept>" in notes and "<withdrawn>" not in notes
 
 
 def test_node_resets_no_log_while_a_command_has_the_directory(tmp_path, running_node, monkeypatch):

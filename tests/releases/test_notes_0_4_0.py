@@ -34,7 +34,9 @@ def read_expected_units(site):
     return {split: list(map(frozenset, units)) for split, units in expected.items()}
 
 
-def test_every_unit_keeps_its_split_and_index(sites):
+def test_every_unit_keeps_its_split_and_index(sites, tmp_path):
+    # The sites share notes, and a removal at one must not concern the others.
+    tmp_path.chmod(0o1700)
     for site in sites.values():
         assert read_units(site) == read_expected_units(site)
         assert run_data_command("erase", site / "out")["error"] is None

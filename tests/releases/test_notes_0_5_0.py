@@ -49,7 +49,10 @@ def import_file(site, name, *options, content=None, output="out"):
     return report
 
 
-def test_every_unit_keeps_its_split_and_index(sites):
+def test_every_unit_keeps_its_split_and_index(sites, tmp_path):
+    # The sites share notes, and a removal at one must not concern the others.
+    tmp_path.chmod(0o1700)
+
     def read_texts(site):
         splits = read_units(site).items()
         return {split: [frozenset(map(str, unit)) for unit in units] for split, units in splits}

@@ -7,8 +7,6 @@ from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.notes.merge.splits import MIN_HELD_OUT_UNIT_COUNT
 from parallax_walk.notes.store import NoteStore
-from parallax_walk.notes.withdrawals import restores
-from parallax_walk.notes.withdrawals.site_files import get_withdrawals_path
 
 
 def find_notes_problem(config: NotesConfig, notes: NoteDataset) -> tuple[str, str] | None:
@@ -18,8 +16,6 @@ def find_notes_problem(config: NotesConfig, notes: NoteDataset) -> tuple[str, st
     with contextlib.closing(NoteStore(Path(config.directory))) as store:
         unerased_count = store.count_unerased_notes()
         suspended_count = store.count_suspended_notes()
-        if restores.is_restore_unconfirmed(store, get_withdrawals_path(config)):
-            return restores.RESTORE_PROBLEM, restores.RESTORE_REMEDY
     if suspended_count:
         return (
             f"{suspended_count:,} notes are withheld, because their patient may be a removed one",

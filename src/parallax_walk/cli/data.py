@@ -263,8 +263,8 @@ def remove_data(
     error_status = 1 if error else INCOMPLETE_EXIT_STATUS
     if report.needs_config and error is None:
         error = (
-            f"the notes are erased, but another user owns {directory} and the site's list was not "
-            "found; repeat the command with --config naming the site's node.toml"
+            f"the notes in {directory} are erased, but the removal has not reached the site's "
+            "list; repeat the command with --config naming the site's node.toml"
         )
     _print_result(directory, lines, fields, error, as_json, error_status)
 

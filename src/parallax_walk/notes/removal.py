@@ -30,8 +30,8 @@ _PADDING_HINT = (
     "further 0. To remove it, pass the zeros as in its export, or --notes."
 )
 _UNKNOWN_SITE_HINT = (
-    "No node.toml was found, so the removal holds only for the notes directories beside that list. "
-    "Before the site uses another, repeat the command with --config naming its node.toml."
+    "No node.toml was found. A node on this machine refuses a new notes directory that has these "
+    "notes. To apply the removal to the site, repeat it with --config naming its node.toml."
 )
 _BOTH_WITHDRAWN_HINT = (
     "Both numbers are removed, which --different does not undo. If one is removed by mistake, pass "
@@ -157,11 +157,11 @@ def _open_removal(
             publish_notes(patients)
             report.removed_count = patients.withdrawals.removed_count
         if options.config_file is None and not list_path.with_name(CONFIG_FILE_NAME).is_file():
-            register_local_list(list_path)
+            is_registered = register_local_list(list_path)
             if find_site_list(directory) is None:
                 report.hints.append(_UNKNOWN_SITE_HINT)
-                # The owner's later imports cannot find this user's registry of lists.
-                report.needs_config = os.geteuid() != directory.stat().st_uid
+                # The owner's node cannot read another user's list.
+                report.needs_config = not is_registered or os.geteuid() != directory.stat().st_uid
         report.is_restore_unconfirmed = restores.is_restore_unconfirmed(writer, list_path)
         errors = filter(None, (report.error, complete_command(writer, list_path)))
         report.error = "; ".join(errors) or None

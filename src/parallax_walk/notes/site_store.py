@@ -1,11 +1,10 @@
 """A store together with its site's list of withdrawals, for the node and for the commands."""
 
 import contextlib
-import logging
 from collections.abc import Iterator
 from pathlib import Path
 
-from parallax_walk.errors import StorageError
+from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.notes.merge.evidence import add_listed_pairs
 from parallax_walk.notes.merge.patients import Patients
 from parallax_walk.notes.merge.splits import publish_notes
@@ -23,8 +22,6 @@ from parallax_walk.notes.withdrawals.site_files import find_local_lists
 # A visit that must apply the list fails after this time, instead of waiting for a long import.
 NODE_LOCK_TIMEOUT_S = 5.0
 
-logger = logging.getLogger(__name__)
-
 
 class SiteNoteStore(NoteStore):
     """A snapshot has no note that the list at `list_path` withdraws."""
@@ -40,10 +37,12 @@ class SiteNoteStore(NoteStore):
         state = (self.read_revision(), *map(read_file_state, (path, *other_paths)))
         if state != self._synchronized_state:
             if restores.is_restore_unconfirmed(self, path):
-                logger.warning(restores.RESTORE_MESSAGE)
+                raise ConfigurationError(restores.RESTORE_MESSAGE)
             site_list.merge_lists(other_paths, path, self)
             is_new_directory = relocation.merge_previous_lists(self, path)
             self._exchange_entries()
+            if not relocation.is_adopted(self.directory, path):
+                relocation.check_registered_lists(self)
             if is_new_directory:
                 relocation.adopt_directory(self, path)
             relocation.record_list_path(self.directory, path)
@@ -74,6 +73,8 @@ def open_command(
         yield _apply_lists(open_tables(writer, previous_directory), list_path)
         if confirms_restore or not restores.is_restore_unconfirmed(writer, list_path):
             restores.record_key_times(writer, list_path)
+        else:
+            restores.record_restore(writer)
         writer.record_command()
 
 

@@ -2,23 +2,25 @@
 
 import contextlib
 import os
+import stat
 from pathlib import Path
 
 from blake3 import blake3
 
-from parallax_walk.config.user_state import get_default_state_directory
+from parallax_walk.config.user_state import get_default_state_directory, get_shared_state_directory
 from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.notes.digests import KEY_BYTES
 from parallax_walk.notes.store.database import NotesDatabase
 from parallax_walk.notes.store.writer import StoreWriter
 from parallax_walk.notes.withdrawals.entries import Kind
-from parallax_walk.notes.withdrawals.site_files import find_local_lists, list_site_directories
+from parallax_walk.notes.withdrawals.site_files import find_local_lists
 from parallax_walk.notes.withdrawals.site_list import merge_lists, open_list, read_entries
 from parallax_walk.storage.files import write_file
 
 # In a notes directory. It has the path of the list of the site that uses this directory.
 _LIST_PATH_FILE_NAME = "site-list-path"
 _REGISTRY_SETTING = "registry_directory"
+_LATEST_TIME_S = 2**31 - 1
 # Of the site's list. Its only row is the notes directory that the site has last used.
 _DIRECTORY_TABLE = "CREATE TABLE IF NOT EXISTS notes_directory (path BLOB NOT NULL)"
 _SELECT_REMAINING_NOTE = """
@@ -28,12 +30,22 @@ SELECT 1 FROM notes CROSS JOIN units USING (unit_id) WHERE text_digest = ?
     AND NOT EXISTS (SELECT 1 FROM withdrawal_entries WHERE kind = ? AND value = ?)"""
 
 
-def register_local_list(path: Path) -> None:
-    """Link `path` from this user's registry, if the user has a writable state directory."""
+def register_local_list(path: Path) -> bool:
+    """Link `path` from this user's registry and the machine's. Return whether the latter has it."""
+    path = path.resolve()
+    name = blake3(os.fsencode(path)).hexdigest()
     with contextlib.suppress(OSError, RuntimeError):
-        registry, path = _get_registry_directory(), path.resolve()
-        registry.mkdir(mode=0o700, parents=True, exist_ok=True)
-        (registry / blake3(os.fsencode(path)).hexdigest()).symlink_to(path)
+        (registry := _get_registry_directory()).mkdir(mode=0o700, parents=True, exist_ok=True)
+        (registry / name).symlink_to(path)
+    link = get_shared_state_directory() / name
+    with contextlib.suppress(OSError):
+        link.parent.mkdir()
+        link.parent.chmod(0o1777)
+    with contextlib.suppress(OSError):
+        link.symlink_to(path)
+        # The periodic cleanup of /var/tmp deletes what has old times.
+        os.utime(link, (_LATEST_TIME_S, _LATEST_TIME_S), follow_symlinks=False)
+    return link.is_symlink()
 
 
 def record_registry(writer: StoreWriter) -> None:
@@ -57,23 +69,36 @@ def merge_previous_lists(store: NotesDatabase, path: Path) -> bool:
     return previous != directory
 
 
-def adopt_directory(store: NotesDatabase, path: Path) -> None:
-    """Record the synchronized `store` in the site's list at `path`.
+def is_adopted(directory: Path, path: Path) -> bool:
+    return _read_directory(path) == directory.resolve()
 
-    Raise ConfigurationError if a registered list, which may be this site's, removes a stored note.
-    """
+
+def check_registered_lists(store: NotesDatabase) -> None:
+    """Raise ConfigurationError if a registered list, which may be this site's, removes a note."""
+    directory, links = store.directory.resolve(), _list_registered_links(store)
+    for path in sorted(set(links.values())):
+        if _find_top_directory(path) != _find_top_directory(directory):
+            continue
+        try:
+            path.stat()
+            if not _has_removed_note(store, path):
+                continue
+            problem = f"has notes that `parallax data remove` has listed in {path}"
+        except (FileNotFoundError, NotADirectoryError):
+            continue
+        except (OSError, StorageError):
+            problem = f"may have notes that are removed by {path}, which this user cannot read"
+        names = " ".join(str(link) for link in links if links[link] == path)
+        raise ConfigurationError(
+            f"{store.directory} {problem}; if that list is this site's, run `parallax data erase "
+            f"OLD_DIRECTORY --config node.toml` or move it and its key to {directory.parent}, "
+            f"which must have none. Otherwise, or if it stays unreadable, delete the links {names}"
+        )
+
+
+def adopt_directory(store: NotesDatabase, path: Path) -> None:
+    """Record the synchronized `store` in the site's list at `path`."""
     directory = store.directory.resolve()
-    ancestors = set(list_site_directories(directory))
-    for link in _list_registered_links(store):
-        other_path = link.resolve()
-        is_related = not ancestors.isdisjoint(list_site_directories(other_path))
-        if is_related and _has_removed_note(store, other_path):
-            raise ConfigurationError(
-                f"{store.directory} has notes that `parallax data remove` has listed in "
-                f"{other_path}; if that list is this site's, run `parallax data erase "
-                f"OLD_DIRECTORY --config node.toml` or move it and its key to {directory.parent}, "
-                f"which must have none, or else delete the link {link}"
-            )
     # The node could not open a list that root's `doctor` has created.
     if not path.exists() and os.geteuid() != directory.stat().st_uid:
         return
@@ -86,7 +111,7 @@ def adopt_directory(store: NotesDatabase, path: Path) -> None:
 
 def record_list_path(directory: Path, path: Path) -> None:
     """Name the site's list `path` in its adopted `directory`, unless that is read-only."""
-    if _read_directory(path) != directory.resolve():
+    if not is_adopted(directory, path):
         return
     file, content = directory / _LIST_PATH_FILE_NAME, os.fsencode(path.resolve())
     with contextlib.suppress(OSError):
@@ -99,7 +124,7 @@ def find_site_list(directory: Path) -> Path | None:
     with contextlib.suppress(OSError, StorageError):
         path = Path(os.fsdecode((directory / _LIST_PATH_FILE_NAME).read_bytes()))
         # A copy of the directory has the same file.
-        if _read_directory(path) == directory.resolve():
+        if is_adopted(directory, path):
             return path
     return None
 
@@ -116,11 +141,24 @@ def _get_registry_directory() -> Path:
     return get_default_state_directory() / "withdrawal-lists"
 
 
-def _list_registered_links(store: NotesDatabase) -> list[Path]:
-    with contextlib.suppress(OSError):
-        if registry := store.read_setting(_REGISTRY_SETTING):
-            return sorted(filter(os.path.isfile, Path(os.fsdecode(registry)).iterdir()))
-    return []
+def _list_registered_links(store: NotesDatabase) -> dict[Path, Path]:
+    """Return the target of each link."""
+    registries, links = [get_shared_state_directory()], {}
+    if registry := store.read_setting(_REGISTRY_SETTING):
+        registries.append(Path(os.fsdecode(registry)))
+    for directory in registries:
+        with contextlib.suppress(OSError):
+            links |= {link: link.readlink() for link in directory.iterdir() if link.is_symlink()}
+    return links
+
+
+def _find_top_directory(path: Path) -> Path:
+    """Each entry of a shared directory such as /tmp is unrelated to the others."""
+    for parent in path.parents:
+        if os.path.exists(parent) and parent.stat().st_mode & stat.S_ISVTX:
+            break
+        path = parent
+    return path
 
 
 def _read_directory(path: Path) -> Path | None:

@@ -1,8 +1,9 @@
 """Keeps a restore of the site's whole directory from undoing withdrawals unnoticed.
 
 Each command keeps a copy of the list in the user's state directory, and records the status change
-times of the three key files. No restore preserves such a time. If all have changed, then neither
-the store, the list nor the copy is known to have the latest withdrawals.
+times of the three key files. No restore preserves such a time. A restore that skips unchanged files
+leaves the keys alone, but backdates the databases that it replaces. If neither the store, the list
+nor the copy is intact by both tests, none is known to have the latest withdrawals.
 """
 
 import contextlib
@@ -15,7 +16,7 @@ from blake3 import blake3
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.digests import KEY_FILE_NAME
-from parallax_walk.notes.store.database import NotesDatabase
+from parallax_walk.notes.store.database import DATABASE_NAME, NotesDatabase
 from parallax_walk.notes.store.writer import StoreWriter
 from parallax_walk.notes.withdrawals.site_files import find_local_lists, get_withdrawals_path
 from parallax_walk.notes.withdrawals.site_list import (
@@ -26,15 +27,12 @@ from parallax_walk.notes.withdrawals.site_list import (
 )
 
 _TIMES_SETTING, _DIRECTORY_SETTING = "key_file_times", "copy_directory"
-RESTORE_PROBLEM = (
-    "the notes were restored or copied without a later list of withdrawals, so a patient who was "
-    "removed after the backup may be stored again"
+RESTORE_MESSAGE = (
+    "the node does not use these notes, because they were restored or copied without a later list "
+    "of withdrawals, so a patient who was removed after the backup may be stored again; repeat "
+    "each `parallax data remove` since then, and run `parallax data erase DIRECTORY "
+    "--confirm-restore`"
 )
-RESTORE_REMEDY = (
-    "repeat each `parallax data remove` since the backup, then run "
-    "`parallax data erase DIRECTORY --confirm-restore`"
-)
-RESTORE_MESSAGE = f"{RESTORE_PROBLEM}; {RESTORE_REMEDY}"
 
 
 def find_copies(store: NotesDatabase, list_path: Path) -> list[Path]:
@@ -48,7 +46,15 @@ def update_copies(store: NotesDatabase, list_path: Path) -> None:
 
 def is_restore_unconfirmed(store: NotesDatabase, list_path: Path) -> bool:
     times = msgspec.json.decode(store.read_setting(_TIMES_SETTING, b"[]"))
-    return bool(times) and _read_key_times(store, list_path).isdisjoint(times)
+    intact_times = {
+        time for time, path in _read_key_times(store, list_path) if not _is_backdated(path)
+    }
+    return bool(times) and intact_times.isdisjoint(times)
+
+
+def record_restore(writer: StoreWriter) -> None:
+    """Keep the restore unconfirmed, although this write makes the store look intact."""
+    writer.write_setting(_TIMES_SETTING, b"[0]")
 
 
 def record_key_times(writer: StoreWriter, list_path: Path) -> None:
@@ -59,7 +65,7 @@ def record_key_times(writer: StoreWriter, list_path: Path) -> None:
         if not get_key_path(path := directory / _get_copy_name(writer, list_path)).exists():
             write_entries(path, writer, ())
         writer.write_setting(_DIRECTORY_SETTING, os.fsencode(directory))
-    times = sorted(_read_key_times(writer, list_path))
+    times = sorted({time for time, _ in _read_key_times(writer, list_path)})
     writer.write_setting(_TIMES_SETTING, msgspec.json.encode(times))
 
 
@@ -89,12 +95,21 @@ def _find_list_paths(store: NotesDatabase, list_path: Path) -> list[Path]:
     return sorted({path.resolve() for path in paths})
 
 
-def _read_key_times(store: NotesDatabase, list_path: Path) -> set[int]:
-    times = set()
+def _read_key_times(store: NotesDatabase, list_path: Path) -> list[tuple[int, Path]]:
+    """Return the status change time of each key file, with the path of its database."""
+    times = []
     lists = filter(
         os.path.exists, (*_find_list_paths(store, list_path), *find_copies(store, list_path))
     )
-    for path in (store.directory / KEY_FILE_NAME, *map(get_key_path, lists)):
+    key_paths = {path: get_key_path(path) for path in lists}
+    key_paths[store.directory / DATABASE_NAME] = store.directory / KEY_FILE_NAME
+    for path, key_path in key_paths.items():
         with contextlib.suppress(OSError):
-            times.add(path.stat().st_ctime_ns)
+            times.append((key_path.stat().st_ctime_ns, path))
     return times
+
+
+def _is_backdated(path: Path) -> bool:
+    """A write sets both times to one value."""
+    status = path.stat()
+    return status.st_mtime_ns != status.st_ctime_ns
