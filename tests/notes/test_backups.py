@@ -256,6 +256,18 @@ def test_removal_without_a_site_stops_the_notes_that_another_user_prepares(
     assert read_training_notes(open_site_notes(site, new / "out")) == ["<kept>"]
 
 
+@pytest.mark.parametrize("reader", ["node", "command"])
+def test_list_that_a_site_has_taken_over_stops_no_other_site(volumes, reader):
+    site, old, other_site = volumes
+    remove_and_relocate(old, other_site)
+    (site / "node.toml").write_text(f'site_id = "a"\n[notes]\ndirectory = "{old}/out"\n')
+    if reader == "node":
+        open_site_notes(site, old / "out")
+    else:
+        run_data_command("erase", old / "out", "--config", site / "node.toml")
+    assert "<withdrawn>" in read_training_notes(open_site_notes(other_site, "out"))
+
+
 def test_unreadable_list_of_another_user_stops_new_notes(volumes):
     site, old, new = volumes
     remove_and_relocate(old, new)

@@ -20,9 +20,8 @@ from parallax_walk.notes.site_store import complete_command, open_command
 from parallax_walk.notes.store.sources import Source, list_contracts, read_sources
 from parallax_walk.notes.store.tables import NoteTables
 from parallax_walk.notes.store.writer import StoreWriter
-from parallax_walk.notes.withdrawals import requests, restores
+from parallax_walk.notes.withdrawals import relocation, requests, restores
 from parallax_walk.notes.withdrawals.entries import Kind
-from parallax_walk.notes.withdrawals.relocation import find_site_list, register_local_list
 from parallax_walk.notes.withdrawals.site_files import CONFIG_FILE_NAME, find_site
 
 _PADDING_HINT = (
@@ -156,15 +155,17 @@ def _open_removal(
             yield patients, EarlierDigests(patients.withdrawals, options.earlier_id_type), report
             publish_notes(patients)
             report.removed_count = patients.withdrawals.removed_count
-        if options.config_file is None and not list_path.with_name(CONFIG_FILE_NAME).is_file():
-            is_registered = register_local_list(list_path)
-            if find_site_list(directory) is None:
-                report.hints.append(_UNKNOWN_SITE_HINT)
-                # The owner's node cannot read another user's list.
-                report.needs_config = not is_registered or os.geteuid() != directory.stat().st_uid
+        has_config = options.config_file or list_path.with_name(CONFIG_FILE_NAME).is_file()
+        if not has_config and relocation.find_site_list(directory) is None:
+            is_registered = relocation.register_local_list(list_path)
+            report.hints.append(_UNKNOWN_SITE_HINT)
+            # The owner's node cannot read another user's list.
+            report.needs_config = not is_registered or os.geteuid() != directory.stat().st_uid
         report.is_restore_unconfirmed = restores.is_restore_unconfirmed(writer, list_path)
-        errors = filter(None, (report.error, complete_command(writer, list_path)))
-        report.error = "; ".join(errors) or None
+        error = complete_command(writer, list_path)
+        if has_config and error is None:
+            relocation.unregister_local_lists(writer)
+        report.error = "; ".join(filter(None, (report.error, error))) or None
 
 
 def _convert_number(earlier_digests: EarlierDigests, patient_id: str) -> str:

@@ -41,6 +41,7 @@ class SiteNoteStore(NoteStore):
             site_list.merge_lists(other_paths, path, self)
             is_new_directory = relocation.merge_previous_lists(self, path)
             self._exchange_entries()
+            relocation.unregister_local_lists(self)
             if not relocation.is_adopted(self.directory, path):
                 relocation.check_registered_lists(self)
             if is_new_directory:

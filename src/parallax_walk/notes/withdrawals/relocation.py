@@ -48,6 +48,15 @@ def register_local_list(path: Path) -> bool:
     return link.is_symlink()
 
 
+def unregister_local_lists(store: NotesDatabase) -> None:
+    """Call it once a site's list has the entries of the lists beside `store`, which are its own."""
+    paths = {path.resolve() for path in find_local_lists(store.directory)}
+    for link, path in _list_registered_links(store).items() if paths else ():
+        if path in paths:
+            with contextlib.suppress(OSError):
+                link.unlink()
+
+
 def record_registry(writer: StoreWriter) -> None:
     """Name this user's registry in the store, because the node may have another environment."""
     with contextlib.suppress(RuntimeError):
@@ -143,7 +152,8 @@ def _get_registry_directory() -> Path:
 
 def _list_registered_links(store: NotesDatabase) -> dict[Path, Path]:
     """Return the target of each link."""
-    registries, links = [get_shared_state_directory()], {}
+    registries = [get_shared_state_directory()]
+    links: dict[Path, Path] = {}
     if registry := store.read_setting(_REGISTRY_SETTING):
         registries.append(Path(os.fsdecode(registry)))
     for directory in registries:
