@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+import tempfile
 import threading
 import time
 from itertools import islice
@@ -28,7 +29,7 @@ from parallax_walk.status import NodeStatus, SiteStatus, VersionStatus
 
 MODEL = create_tiny_model_spec(0.05)
 API_KEYS = (
-    ApiKey("analysts", hash_api_key("analyst-key")),
+    ApiKey("analysts", hash_api_key("analyst-key"), can_download=True),
     ApiKey("operators", hash_api_key("operator-key"), "operator"),
 )
 REGENERATION_INTERVAL = 500
@@ -202,7 +203,12 @@ class ServerThread:
     """Runs an ApiServer on a free loopback port, in an event loop of its own."""
 
     def __init__(self, backend, notes=None, source_file=None, **api_options):
-        api = ApiConfig(**{"listen_address": "127.0.0.1:0", **api_options})
+        self._log_directory = tempfile.TemporaryDirectory()
+        defaults = {
+            "listen_address": "127.0.0.1:0",
+            "access_log_directory": self._log_directory.name,
+        }
+        self.config = api = ApiConfig(**defaults | api_options)
         self.backend = backend
         self.server = ApiServer(
             NodeConfig("s000", notes or NotesConfig(), api=api, source_file=source_file), backend
@@ -229,3 +235,4 @@ class ServerThread:
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
         self._loop.close()
+        self._log_directory.cleanup()

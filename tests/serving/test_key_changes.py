@@ -80,7 +80,10 @@ def test_plain_http_beyond_loopback_is_refused():
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can create another user's socket")
-@pytest.mark.parametrize(("path", "expected"), [("/admin/manifest", 403), ("/admin/status", 200)])
+@pytest.mark.parametrize(
+    ("path", "expected"),
+    [("/admin/manifest", 403), ("/v1/versions/10/adapter.zip", 403), ("/admin/status", 200)],
+)
 def test_other_local_user_is_an_analyst(start_server, path, expected):
     server = start_server()
     os.seteuid(OTHER_USER_ID)
@@ -95,7 +98,10 @@ def test_other_local_user_is_an_analyst(start_server, path, expected):
     assert server.send_request("GET", path).status == 200
 
 
-def test_closed_socket_has_no_owner():
+@pytest.mark.parametrize("has_sock_diag", [False, True])
+def test_closed_socket_has_no_owner(monkeypatch, has_sock_diag):
+    if not has_sock_diag:
+        monkeypatch.setattr("parallax_walk.serving.local_users._NETLINK_SOCK_DIAG", 999)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         client = socket.create_connection(listener.getsockname())
         accepted, address = listener.accept()

@@ -64,5 +64,10 @@ def print_json(value: object) -> None:
     typer.echo(msgspec.json.format(msgspec.json.encode(value)))
 
 
+def print_table(rows: list[tuple[str, ...]]) -> None:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    print_text("\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows))
+
+
 def print_text(text: str, err: bool = False) -> None:
     typer.echo(text.replace("\r\n", "\n").translate(_CONTROL_ESCAPES), err=err)

@@ -1,5 +1,6 @@
 """The `[api]` table of `node.toml`."""
 
+from datetime import datetime
 from typing import Annotated, Literal
 
 import msgspec
@@ -9,12 +10,15 @@ PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
 PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
 
 
-class ApiKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class ApiKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """An entry printed by `parallax api-key`. The node stores only the key's SHA-256 digest."""
 
     name: str
     sha256: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
     role: Role = "analyst"
+    # Whether an analyst may download weights, after which no query passes the access log.
+    can_download: bool = False
+    expires_at: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
 
 
 class ApiConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -25,6 +29,9 @@ class ApiConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     tls_key_file: str | None = None
     # Allows plain HTTP beyond loopback, for an address that only a TLS proxy can reach.
     behind_tls_proxy: bool = False
+    # Outside `state_directory`, which can be wiped or restored.
+    access_log_directory: str = "access-log"
+    max_access_log_bytes: Annotated[int, msgspec.Meta(ge=1 << 20)] = 2 << 30
     max_request_bytes: PositiveInt = 256 * 1024
     max_completion_tokens: PositiveInt = 2048
     # Both limits apply to each key. A request counts once per completion that it asks for.

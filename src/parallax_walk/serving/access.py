@@ -4,9 +4,13 @@ import asyncio
 import ipaddress
 import logging
 import os
+import pwd
 import time
-from collections.abc import Iterator
+import weakref
+from collections.abc import Iterator, MutableMapping
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -17,7 +21,7 @@ from parallax_walk.config.api_config import ApiConfig, ApiKey, Role
 from parallax_walk.config.loading import load_api_keys
 from parallax_walk.config.reloading import ReloadedValue
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.serving.local_users import find_socket_owner
+from parallax_walk.serving.local_users import Address, find_socket_owner
 from parallax_walk.serving.responses import ApiError
 from parallax_walk.serving.wire import hash_api_key
 
@@ -27,11 +31,27 @@ logger = logging.getLogger(__name__)
 KEY_CHECK_INTERVAL_S = 1.0
 
 
-class Principal:
-    """The role of one API key, with its token bucket and its count of running completions."""
+@dataclass(frozen=True)
+class Identity:
+    """Who sent a request. `name` is what the access log records."""
 
-    def __init__(self, role: Role, config: ApiConfig) -> None:
-        self.role = role
+    name: str
+    role: Role
+    can_download: bool = False
+    expires_at: datetime | None = None
+
+    def check_expiry(self) -> None:
+        if self.expires_at is not None and datetime.now(UTC) >= self.expires_at:
+            message = f"the API key expired at {self.expires_at}; ask the operator for a new one"
+            raise ApiError(401, "expired_api_key", message)
+
+
+class Principal:
+    """One API key, with its token bucket and its count of running completions."""
+
+    def __init__(self, identity: Identity | None, config: ApiConfig) -> None:
+        # None for the local users of a node without keys, who share one principal.
+        self.identity = identity
         self._rate = config.max_requests_per_s
         self._max_running_count = config.max_concurrent_completions
         self._running_count = 0
@@ -71,7 +91,8 @@ class Authenticator:
     def __init__(self, config: ApiConfig, source_file: str | None) -> None:
         self._config = config
         self._principals: dict[str, Principal] = {}
-        self._local_principal = Principal("analyst", config)
+        self._local_principal = Principal(None, config)
+        self._local_identities: MutableMapping[object, Identity] = weakref.WeakKeyDictionary()
         self._requires_key = False
         self._has_load_error = False
         self._checked_at = time.monotonic()
@@ -99,16 +120,19 @@ class Authenticator:
             raise ApiError(401, "invalid_api_key", message)
         return principal
 
-    async def get_role(self, request: web.Request) -> Role:
+    async def get_identity(self, request: web.Request) -> Identity:
         """Without keys, only the node's own user and root are operators."""
-        principal, transport = request[PRINCIPAL_KEY], request.transport
-        if principal is not self._local_principal or transport is None:
-            return principal.role
-        addresses = list(map(transport.get_extra_info, ("peername", "sockname")))
-        if None in addresses:
+        if identity := request[PRINCIPAL_KEY].identity:
+            return identity
+        if (transport := request.transport) is None:
             raise ConnectionResetError
-        user_id = await asyncio.to_thread(find_socket_owner, *addresses)
-        return "operator" if user_id in (0, os.geteuid()) else "analyst"
+        if transport not in self._local_identities:
+            addresses = list(map(transport.get_extra_info, ("peername", "sockname")))
+            if None in addresses:
+                raise ConnectionResetError
+            identity = await asyncio.to_thread(identify_local_user, *addresses)
+            self._local_identities[transport] = identity
+        return self._local_identities[transport]
 
     async def _reload_keys(self) -> None:
         now = time.monotonic()
@@ -132,10 +156,19 @@ class Authenticator:
         """A key that stays keeps its principal, and so its limits."""
         previous, self._principals = self._principals, {}
         for key in keys:
-            principal = previous.get(key.sha256) or Principal(key.role, self._config)
-            principal.role = key.role
+            principal = previous.get(key.sha256) or Principal(None, self._config)
+            name = f"key:{key.name}#{key.sha256[:8]}"
+            principal.identity = Identity(name, key.role, key.can_download, key.expires_at)
             self._principals[key.sha256] = principal
         self._requires_key |= bool(keys)
+
+
+def identify_local_user(address: Address, remote_address: Address) -> Identity:
+    user_id = find_socket_owner(address, remote_address)
+    name = "unknown" if user_id is None else str(user_id)
+    with suppress(KeyError):
+        name = name if user_id is None else pwd.getpwuid(user_id).pw_name
+    return Identity(f"user:{name}", "operator" if user_id in (0, os.geteuid()) else "analyst")
 
 
 def is_loopback_host(host: str) -> bool:

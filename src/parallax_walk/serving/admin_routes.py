@@ -6,6 +6,7 @@ from aiohttp import web
 
 from parallax_walk.config.manifest import Site
 from parallax_walk.config.signed_manifest import MAX_SIGNED_MANIFEST_BYTES
+from parallax_walk.serving.access_log import LOGGED_KEY
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.ledger_reader import LedgerReader
 from parallax_walk.serving.responses import (
@@ -63,8 +64,10 @@ class AdminRoutes:
 
     async def install_manifest(self, request: web.Request) -> web.Response:
         signed_manifest = await read_body(request, MAX_SIGNED_MANIFEST_BYTES)
+        await request[LOGGED_KEY].write_ahead()
         await asyncio.shield(self._backend.install_manifest(signed_manifest))
-        return build_json_response({"serial": self._backend.get_manifest().serial})
+        serial = request[LOGGED_KEY].record.manifest_serial = self._backend.get_manifest().serial
+        return build_json_response({"serial": serial})
 
     async def plan_recovery(self, request: web.Request) -> web.Response:
         return build_json_response(await self._backend.plan_recovery())

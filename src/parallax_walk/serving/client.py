@@ -5,10 +5,7 @@ with Client(["https://a.example:8400", "https://b.example:8400"], api_key=key) a
     print(answer.step, answer.text)
 """
 
-import errno
-import filecmp
 import json
-import os
 import shutil
 import tempfile
 import time
@@ -26,6 +23,7 @@ from parallax_walk.config.user_state import get_default_state_directory
 from parallax_walk.errors import ConfigurationError, ReadRefusedError, StorageError
 from parallax_walk.evaluation.local_types import DEFAULT_NOTE_COUNT, LocalEvaluation, LocalRequest
 from parallax_walk.protocol.records import Record
+from parallax_walk.serving.durable_files import move_new_directory
 from parallax_walk.serving.step_store import StepStore
 from parallax_walk.serving.transport import SiteError, Transport, decode_json
 from parallax_walk.serving.wire import (
@@ -356,42 +354,3 @@ def select_best_step(versions: VersionsBody, min_step: int) -> int:
             "notes, run `parallax consortium pin-texts`"
         )
     return best_step
-
-
-def sync_directory(directory: Path) -> None:
-    try:
-        descriptor = os.open(directory, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
-    except OSError as error:
-        # Windows cannot open a directory, and some network file systems cannot fsync one.
-        if error.errno not in (errno.EACCES, errno.EINVAL, errno.ENOTSUP):
-            raise
-
-
-def move_new_directory(source: Path, destination: Path) -> Path:
-    """Rename `source` durably. An existing `destination` is kept, and must hold the same files."""
-    if not destination.exists():
-        for path in source.iterdir():
-            with path.open("r+b") as file:
-                os.fsync(file.fileno())
-        sync_directory(source)
-        try:
-            source.rename(destination)
-        except OSError:
-            # A concurrent export may have created it.
-            if not destination.exists():
-                raise
-        else:
-            sync_directory(destination.parent)
-            return destination
-    names = [path.name for path in source.iterdir()]
-    _, different, missing = filecmp.cmpfiles(source, destination, names, shallow=False)
-    if different or missing:
-        raise ConfigurationError(
-            f"{destination} exists and differs in {', '.join(sorted(different + missing))}; "
-            "remove it or choose another output directory"
-        )
-    return destination

@@ -10,8 +10,9 @@ from aiohttp import web
 
 from parallax_walk.config.api_config import ApiConfig
 from parallax_walk.inference.types import GenerationChunk
-from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.access import PRINCIPAL_KEY
+from parallax_walk.serving.access_files import AccessRecord
+from parallax_walk.serving.access_log import LOGGED_KEY
 from parallax_walk.serving.answer_memory import AnswerMemory
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.body_writer import WRITE_SIZE, send_body, write_data
@@ -38,12 +39,17 @@ class AnswerFormatter:
     """Builds the response body, or the stream events, of one answer."""
 
     def __init__(
-        self, request: CompletionRequest, version: Version, is_chat: bool, connection: Connection
+        self,
+        request: CompletionRequest,
+        answer: RunningAnswer,
+        is_chat: bool,
+        connection: Connection,
     ) -> None:
+        self._answer, version = answer, answer.version
         self._connection = connection
         self._request = request
         self._is_chat = is_chat
-        self._last_chunks: dict[int, GenerationChunk] = {}
+        self._started_choices: set[int] = set()
         chat_object = "chat.completion.chunk" if request.is_stream else "chat.completion"
         self._common_fields = {
             "id": f"{'chatcmpl' if is_chat else 'cmpl'}-{uuid.uuid4().hex}",
@@ -66,8 +72,8 @@ class AnswerFormatter:
             wait_for_slice = self._connection.wait_for_slice
             choice["logprobs"] = await encode_logprobs(entries, self._is_chat, wait_for_slice)
         # Clients concatenate the string fields of deltas, so only the first has a role.
-        role = {} if index in self._last_chunks else {"role": "assistant"}
-        self._last_chunks[index] = last_chunk
+        role = {} if index in self._started_choices else {"role": "assistant"}
+        self._started_choices.add(index)
         if not self._is_chat:
             return {**choice, "text": text}
         field = "delta" if self._request.is_stream else "message"
@@ -78,7 +84,7 @@ class AnswerFormatter:
 
         OpenAI's stream helper counts those of a choice's first delta twice.
         """
-        if not self._is_chat or chunk.logprobs is None or index in self._last_chunks:
+        if not self._is_chat or chunk.logprobs is None or index in self._started_choices:
             return None
         empty_chunk = GenerationChunk("", None, chunk.prompt_token_count, 0)
         return await self.format_choice(index, [empty_chunk])
@@ -87,13 +93,14 @@ class AnswerFormatter:
         usage = self._count_usage() if includes_usage else None
         return {**self._common_fields, "choices": choices, "usage": usage}
 
+    def record_usage(self, record: AccessRecord) -> None:
+        counts = self._answer.count_tokens(self._request.choices_per_prompt)
+        record.prompt_tokens, record.completion_tokens = counts
+
     def _count_usage(self) -> JsonObject:
-        prompt_tokens = sum(
-            chunk.prompt_token_count
-            for index, chunk in self._last_chunks.items()
-            if index % self._request.choices_per_prompt == 0
+        prompt_tokens, completion_tokens = self._answer.count_tokens(
+            self._request.choices_per_prompt
         )
-        completion_tokens = sum(c.completion_token_count for c in self._last_chunks.values())
         return {
             "prompt_tokens": prompt_tokens,
             "completion_tokens": completion_tokens,
@@ -144,6 +151,8 @@ class CompletionRoutes:
 
     async def _answer_request(self, request: web.Request, is_chat: bool) -> web.StreamResponse:
         body = await read_body(request, self._config.max_request_bytes)
+        logged = request[LOGGED_KEY]
+        logged.check_log()
         principal, token_limit = request[PRINCIPAL_KEY], self._config.max_completion_tokens
         parsed = parse_completion_request(
             body, is_chat, read_min_step_header(request), token_limit, client_id=id(principal)
@@ -156,12 +165,16 @@ class CompletionRoutes:
             )
             stack.enter_context(self._memory.reserve_memory(parsed.generations))
             async with self._reader.start_answer(parsed) as answer:
-                formatter = AnswerFormatter(
-                    parsed, answer.version, is_chat, get_connection(request)
-                )
-                if parsed.is_stream:
-                    return await stream_answer(request, answer, formatter, parsed.includes_usage)
-                return await collect_answer(request, answer, formatter)
+                formatter = AnswerFormatter(parsed, answer, is_chat, get_connection(request))
+                logged.set_version(answer.version)
+                try:
+                    if parsed.is_stream:
+                        return await stream_answer(
+                            request, answer, formatter, parsed.includes_usage
+                        )
+                    return await collect_answer(request, answer, formatter)
+                finally:
+                    formatter.record_usage(logged.record)
 
 
 async def collect_answer(
@@ -179,6 +192,8 @@ async def collect_answer(
     envelope = msgspec.json.encode(formatter.format_body([], includes_usage=True))
     prefix, opening, suffix = envelope.partition(b'"choices":[')
     headers = {"Content-Type": "application/json", STEP_HEADER: str(answer.version.step)}
+    formatter.record_usage(request[LOGGED_KEY].record)
+    await request[LOGGED_KEY].write_ahead(status=200)
     return await send_body(request, [prefix + opening, *parts, suffix], headers)
 
 
@@ -190,13 +205,16 @@ async def stream_answer(
         headers={"Content-Type": "text/event-stream", STEP_HEADER: str(answer.version.step)}
     )
 
-    events = bytearray()
+    events, logged = bytearray(), request[LOGGED_KEY]
 
     def append_event(body: JsonObject) -> None:
         events.extend(b"data: %b\n\n" % msgspec.json.encode(body))
 
     async def send_events() -> None:
-        await response.prepare(request)
+        if not response.prepared:
+            formatter.record_usage(logged.record)
+            await logged.write_ahead()
+            await response.prepare(request)
         await write_data(request, response, bytes(events))
         events.clear()
 
@@ -216,6 +234,8 @@ async def stream_answer(
     except Exception as error:
         if not (response.prepared or events) or isinstance(error, ConnectionError):
             raise
-        append_event(convert_exception(error).build_body())
+        api_error = convert_exception(error)
+        logged.record.error = api_error.code
+        append_event(api_error.build_body())
     await send_events()
     return response

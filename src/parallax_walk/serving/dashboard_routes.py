@@ -65,7 +65,7 @@ class DashboardRoutes:
         )
 
     async def get_history(self, request: web.Request) -> web.Response:
-        role = await self._authenticator.get_role(request)
+        role = (await self._authenticator.get_identity(request)).role
         summary = await self._summarizer.get_summary()
         await get_connection(request).wait_for_slice()
         sites = self._backend.list_sites()

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from parallax_walk.errors import ParallaxError
 from parallax_walk.evaluation.local_types import LocalEvaluation, LocalRequest, LocalScores
 from parallax_walk.protocol.versions import Version
+from parallax_walk.serving.access_log import LOGGED_KEY
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.reads import Reader
 from parallax_walk.serving.responses import ApiError, build_json_response, read_body
@@ -42,6 +43,8 @@ class LocalEvaluationRoutes:
         if version is None:
             message = "this site does not store that version; see `parallax versions`"
             raise ApiError(404, "version_not_found", message, "step")
+        request[LOGGED_KEY].set_version(version)
+        await request[LOGGED_KEY].write_ahead()
         if self._task is not None:
             self._task.cancel()
         self._evaluation = evaluation = LocalEvaluation(

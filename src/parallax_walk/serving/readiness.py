@@ -9,6 +9,7 @@ from aiohttp import web
 from parallax_walk.errors import ReadRefusedError
 from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.protocol.versions import Version
+from parallax_walk.serving.access_log import AccessLog
 from parallax_walk.serving.admin_routes import get_site_id
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.reads import Reader, RunningAnswer
@@ -27,7 +28,8 @@ PROBE_REQUEST = GenerationRequest(prompt="The", max_tokens=1, client_id=-2)
 
 
 class ProbeRoutes:
-    def __init__(self, backend: NodeBackend, reader: Reader) -> None:
+    def __init__(self, backend: NodeBackend, reader: Reader, access_log: AccessLog) -> None:
+        self._access_log = access_log
         self._backend = backend
         self._reader = reader
         self._generation: asyncio.Task[None] | None = None
@@ -52,6 +54,8 @@ class ProbeRoutes:
         status = self._backend.get_status()
         if status.storage_error is not None and not status.is_storage_slow:
             return "the node cannot write to its disk"
+        if self._access_log.is_failing:
+            return "the node cannot write its access log"
         if status.certificate_error is not None:
             return "a certificate of the node is expired or revoked, or its key was replaced"
         if not status.is_caught_up:

@@ -30,6 +30,7 @@ class RunningAnswer:
     ) -> None:
         self.version = version
         self._reader = reader
+        self._last_chunks: dict[int, GenerationChunk] = {}
         self._queue: asyncio.Queue[tuple[int, GenerationChunk] | Exception] = asyncio.Queue()
         self._tasks = [
             self._start_choice(index, generation) for index, generation in enumerate(generations)
@@ -38,6 +39,14 @@ class RunningAnswer:
     @property
     def has_queued_chunks(self) -> bool:
         return not self._queue.empty()
+
+    def count_tokens(self, choices_per_prompt: int) -> tuple[int, int]:
+        """Return the tokens of the prompts, and those that have been generated so far."""
+        chunks = self._last_chunks
+        prompts = {
+            key // choices_per_prompt: item.prompt_token_count for key, item in chunks.items()
+        }
+        return sum(prompts.values()), sum(item.completion_token_count for item in chunks.values())
 
     async def iterate_chunks(self) -> AsyncIterator[tuple[int, GenerationChunk]]:
         """Yield each chunk with the index of its choice, until all choices have finished."""
@@ -81,6 +90,7 @@ class RunningAnswer:
                 async for chunk in chunks:
                     self._reader.admission.record_chunk(chunk)
                     self._reader.last_token_time = time.monotonic()
+                    self._last_chunks[index] = chunk
                     self._queue.put_nowait((index, chunk))
         except Exception as error:
             if isinstance(error, WorkerError):

@@ -12,6 +12,7 @@ from aiohttp.typedefs import Handler
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.serving.access import PRINCIPAL_KEY, Authenticator
+from parallax_walk.serving.access_log import LOGGED_KEY, AccessLog, LoggedRequest
 from parallax_walk.serving.admin_routes import AdminRoutes
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.body_writer import MAX_INLINE_BODY_BYTES, send_body
@@ -32,7 +33,8 @@ from parallax_walk.serving.version_routes import VersionRoutes
 from parallax_walk.serving.wire import GENESIS_HEADER
 from parallax_walk.workers.inference_client import InferenceClient
 
-Access = Literal["public", "analyst", "operator"]
+# Every level but "public" needs a key. The last three are also categories of the access log.
+Access = Literal["public", "analyst", "query", "download", "operator"]
 
 SHUTDOWN_TIMEOUT_S = 2.0
 KEEPALIVE_TIMEOUT_S = 75.0
@@ -55,6 +57,7 @@ class ApiServer:
         self._backend = backend
         self._host, self.port = parse_listen_address(config.api)
         self._authenticator = Authenticator(config.api, config.source_file)
+        self._access_log = AccessLog(config.api)
         self.inference = InferenceClient(config, backend.get_manifest().model)
         self._reader = Reader(backend, self.inference, config.api)
         self._metrics = Metrics(backend)
@@ -104,6 +107,7 @@ class ApiServer:
         abort_timer = loop.call_later(SHUTDOWN_TIMEOUT_S, self._reader.abort_answers, error)
         await self._runner.cleanup()
         abort_timer.cancel()
+        await self._access_log.close()
         await self.inference.close()
 
     def _build_application(self) -> web.Application:
@@ -111,7 +115,7 @@ class ApiServer:
         completions = CompletionRoutes(self._config, self._backend, reader)
         versions = VersionRoutes(self._backend, reader, self._throttle)
         admin = AdminRoutes(self._backend, self._ledger)
-        probes = ProbeRoutes(self._backend, reader)
+        probes = ProbeRoutes(self._backend, reader, self._access_log)
         dashboard = DashboardRoutes(
             self._backend, self._authenticator, self._summarizer, self._ages
         )
@@ -121,10 +125,10 @@ class ApiServer:
             ("GET", "/readyz", "public", probes.check_readiness),
             ("GET", "/v1/models", "analyst", completions.list_models),
             ("GET", "/v1/models/{model}", "analyst", completions.get_model),
-            ("POST", "/v1/completions", "analyst", completions.create_completion),
-            ("POST", "/v1/chat/completions", "analyst", completions.create_chat_completion),
+            ("POST", "/v1/completions", "query", completions.create_completion),
+            ("POST", "/v1/chat/completions", "query", completions.create_chat_completion),
             ("GET", "/v1/versions", "analyst", versions.list_versions),
-            ("GET", "/v1/versions/{step}/adapter.zip", "analyst", versions.download_adapter),
+            ("GET", "/v1/versions/{step}/adapter.zip", "download", versions.download_adapter),
             ("GET", "/metrics", "analyst", self._metrics.export_metrics),
             ("GET", "/admin/status", "analyst", admin.get_status),
             ("GET", "/admin/sites", "analyst", admin.list_sites),
@@ -157,17 +161,29 @@ class ApiServer:
     async def _handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         start_time = time.monotonic()
         status = CLIENT_CLOSED_STATUS
+        resource = request.match_info.route.resource
+        route = resource.canonical if resource else "unmatched"
+        access = self._access_by_handler.get(request.match_info.handler, "analyst")
+        logged = request[LOGGED_KEY] = LoggedRequest(
+            self._access_log,
+            None if access in ("public", "analyst") else access,
+            request.remote or "",
+            f"{request.method} {route}" if resource else route,
+        )
         try:
             try:
-                await self._authorize_request(request)
+                if access != "public":
+                    await self._authorize_request(request, access)
             finally:
                 # Also for a refusal, because one read can hold many pipelined requests.
                 await get_connection(request).wait_for_slice()
             response = await handler(request)
+            status = response.status
+            # A read of the operator goes ahead without its record, so that a recovery can.
+            await logged.write_result(status)
             body = response.body if isinstance(response, web.Response) else None
             if isinstance(body, bytes) and len(body) > MAX_INLINE_BODY_BYTES:
                 response = await send_body(request, [body], response.headers, response.status)
-            status = response.status
             return response
         except Exception as error:
             # Once headers are out, only closing the connection can signal the failure.
@@ -175,26 +191,33 @@ class ApiServer:
                 raise
             api_error = convert_exception(error)
             status = api_error.status
+            if access != "public":
+                logged.record.error = api_error.code
+                await logged.write_result(status)
             return api_error.build_response()
         finally:
-            resource = request.match_info.route.resource
-            route = resource.canonical if resource else "unmatched"
+            logged.append_result(status)
             self._metrics.record_request(route, status, time.monotonic() - start_time)
 
-    async def _authorize_request(self, request: web.Request) -> None:
-        access = self._access_by_handler.get(request.match_info.handler, "analyst")
-        if access == "public":
-            return
+    async def _authorize_request(self, request: web.Request, access: Access) -> None:
         principal = request[PRINCIPAL_KEY] = await self._authenticator.authenticate_request(request)
+        identity = principal.identity
+        if access != "analyst":
+            identity = await self._authenticator.get_identity(request)
+        if identity is not None:
+            request[LOGGED_KEY].record.identity = identity.name
+            identity.check_expiry()
         connection = get_connection(request)
         connection.client, connection.is_authenticated = principal, True
         principal.count_request()
-        if access == "operator" and await self._authenticator.get_role(request) != "operator":
-            message = (
-                f"{request.path} needs a key with role operator or, "
-                "at a node without api.keys, the node's own user or root"
-            )
-            raise ApiError(403, "role_required", message)
+        if identity is not None and identity.role != "operator":
+            local_users = "at a node without api.keys, the node's own user or root"
+            if access == "operator":
+                message = f"{request.path} needs a key with role operator or, {local_users}"
+                raise ApiError(403, "role_required", message)
+            if access == "download" and not identity.can_download:
+                message = f"a download needs a key with can_download = true or, {local_users}"
+                raise ApiError(403, "download_forbidden", message)
         genesis_hash = self._backend.get_manifest().genesis.hash.hex()
         if request.headers.get(GENESIS_HEADER, genesis_hash) != genesis_hash:
             message = f"this site belongs to another consortium, with genesis {genesis_hash}"

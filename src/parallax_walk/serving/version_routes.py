@@ -27,6 +27,7 @@ from parallax_walk.errors import (
 )
 from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.access import PRINCIPAL_KEY
+from parallax_walk.serving.access_log import LOGGED_KEY
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.body_writer import WRITE_SIZE, write_data
 from parallax_walk.serving.completion_request import check_pinned_step
@@ -103,7 +104,8 @@ class VersionRoutes:
         pinned_step = None if selector == "latest" else parse_natural_number(selector, "step")
         version = await self._resolve_version(read_min_step_header(request), pinned_step)
         name = format_adapter_name(version.step)
-        connection = get_connection(request)
+        connection, logged = get_connection(request), request[LOGGED_KEY]
+        logged.set_version(version)
         with self._download_slots.reserve_slot(request[PRINCIPAL_KEY], connection.abort):
             archive = await self._get_archive(version)
             response = web.StreamResponse(
@@ -114,11 +116,14 @@ class VersionRoutes:
                     STEP_HEADER: str(version.step),
                 }
             )
+            await logged.write_ahead()
             await response.prepare(request)
             if request.method == "HEAD":
                 return response
             for offset in range(0, archive.size, WRITE_SIZE):
-                await write_data(request, response, await self._read_chunk(archive, offset))
+                chunk = await self._read_chunk(archive, offset)
+                logged.record.sent_bytes = offset + len(chunk)
+                await write_data(request, response, chunk)
         return response
 
     async def upload_weights(self, request: web.Request) -> web.Response:
@@ -138,6 +143,8 @@ class VersionRoutes:
             raise ConfigurationError(f"the upload is corrupt: {error}") from None
         if weights.weights_hash.hex() != weights_hash:
             raise ConfigurationError("the upload does not match its hash")
+        request[LOGGED_KEY].record.weights_hash = weights_hash
+        await request[LOGGED_KEY].write_ahead()
         await self._backend.store_weights(weights)
         return build_json_response({"weights_hash": weights_hash})
 
