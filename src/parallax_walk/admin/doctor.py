@@ -233,6 +233,7 @@ def _check_api(config: NodeConfig) -> Check | str:
     api = config.api
     parse_listen_address(api)
     check_listen_address("api.listen_address", api.listen_address, config.state_directory)
+    _check_writable_directory(Path(api.access_log_directory))
     scheme = "http" if create_tls_context(api) is None else "https"
     detail = f"{scheme}://{api.listen_address}, {len(api.keys)} API keys"
     if api.tls_certificate_file is None:

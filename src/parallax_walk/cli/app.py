@@ -2,6 +2,7 @@
 
 import sys
 
+from parallax_walk.cli.access_log import show_access_log
 from parallax_walk.cli.api_key import create_api_key
 from parallax_walk.cli.audit import audit_ledger
 from parallax_walk.cli.base_app import SITE_DISTRIBUTION, create_app, run_app
@@ -36,6 +37,7 @@ app.add_typer(data_app, name="data")
 app.command("import")(import_adapter)
 app.command("curve")(export_curve)
 app.command("api-key")(create_api_key)
+app.command("access-log")(show_access_log)
 app.command("worker")(run_worker)
 app.command("demo")(run_demo_command)
 app.command("bench")(run_bench_command)
