@@ -6,7 +6,7 @@ from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.training.contribution import WEAK_STEP_SCALE
 from parallax_walk.training.defaults import create_default_training
-from parallax_walk.training.privacy import step_size
+from parallax_walk.training.privacy import pacing, step_size
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.plan import (
     SitePlan,
@@ -25,6 +25,8 @@ _MAX_RATE_FACTOR = 2.5
 _MIN_RATE_FACTOR = 0.01
 # The gain of lookahead is shown for this step.
 _LOOKAHEAD_STEPS = (600, 3000)
+# The end of the budget is shown for an 8B model's visit on a GPU, from this many sampled depths.
+_EXAMPLE_VISIT_S, _DEPTH_SAMPLE_COUNT = 20, 100
 
 
 class SiteForecast(msgspec.Struct, frozen=True):
@@ -105,6 +107,51 @@ def format_forecasts(settings: TrainingSettings, model: ModelSpec) -> list[str]:
             )
         )
     return [*lines, describe_lookahead(settings)]
+
+
+def describe_budget_end(settings: TrainingSettings, site_count: int) -> str:
+    privacy = settings.privacy
+    if not privacy.enabled:
+        return "Without privacy, no budget ends the walk."
+    end_step = site_count * privacy.planned_visit_count
+    text = f"If all {site_count} sites train, the budget ends at step {end_step:,}."
+    visit_count = pacing.count_full_speed_visits(privacy, site_count)
+    if privacy.paced_days is None or visit_count >= privacy.planned_visit_count:
+        cause = "is not set" if privacy.paced_days is None else "applies only after step {:,}"
+        return (
+            f"{text} With visits of {_EXAMPLE_VISIT_S} s, that is after "
+            f"{_format_duration(_estimate_duration_s(settings, site_count, 0, end_step))} at full "
+            f"speed, because training.privacy.paced_days {cause.format(privacy.full_speed_steps)}."
+        )
+    start_step = round(site_count * visit_count)
+    interval_s = pacing.compute_round_s(privacy, visit_count) / site_count
+    full_speed_s = _estimate_duration_s(settings, site_count, 0, start_step)
+    paced_s = _estimate_duration_s(settings, site_count, start_step, end_step, interval_s)
+    return (
+        f"{text} The walk runs at full speed until step {start_step:,}, and then makes at most one "
+        f"update every {interval_s:,.1f} s, so the rest lasts at least {privacy.paced_days:g} days "
+        f"(training.privacy.paced_days). With visits of {_EXAMPLE_VISIT_S} s, pacing starts after "
+        f"{_format_duration(full_speed_s)}, and the budget ends after "
+        f"{_format_duration(full_speed_s + paced_s)}."
+    )
+
+
+def _estimate_duration_s(
+    settings: TrainingSettings,
+    site_count: int,
+    start_step: int,
+    end_step: int,
+    min_interval_s: float = 0.0,
+) -> float:
+    stride = (end_step - start_step) / _DEPTH_SAMPLE_COUNT
+    steps = (round(start_step + (index + 0.5) * stride) for index in range(_DEPTH_SAMPLE_COUNT))
+    concurrencies = (min(site_count, settings.get_lookahead_depth(step) + 1) for step in steps)
+    return stride * sum(max(min_interval_s, _EXAMPLE_VISIT_S / count) for count in concurrencies)
+
+
+def _format_duration(duration_s: float) -> str:
+    day_count = duration_s / pacing.SECONDS_PER_DAY
+    return f"{day_count:,.1f} days" if day_count >= 2 else f"{24 * day_count:.1f} hours"
 
 
 def describe_lookahead(settings: TrainingSettings) -> str:

@@ -147,6 +147,7 @@ def initialize_consortium(
             request.site_id, request.public_key, timedelta(days=validity_days)
         )
     authority.sign_genesis(manifest)
+    budget_end = training_plan.describe_budget_end(settings.training, report.member_count)
     print_result(
         as_json,
         {
@@ -157,10 +158,12 @@ def initialize_consortium(
             "learning_rate": settings.training.learning_rate,
             "sites": training_plan.forecast_sites(settings.training, loaded.spec),
             "lookahead": training_plan.describe_lookahead(settings.training),
+            "budget_end": budget_end,
             "warnings": warnings,
         },
         *_format_topology(report),
         *training_plan.format_forecasts(settings.training, loaded.spec),
+        budget_end,
         *(f"warning: {warning}" for warning in warnings),
         f"Signed genesis {manifest.genesis.hash.hex()[:12]}. Send each site {authority.ca_file}, "
         f"{authority.manifest_file} and {authority.get_certificate_file('SITE_ID')}.",
@@ -176,7 +179,7 @@ def show_manifest(
     from parallax_walk.admin.changes import format_assignments, get_settings
     from parallax_walk.admin.members import list_members
     from parallax_walk.admin.topology import check_topology
-    from parallax_walk.admin.training_plan import format_forecasts
+    from parallax_walk.admin.training_plan import describe_budget_end, format_forecasts
     from parallax_walk.config.recovery_histories import get_active_order
 
     authority = open_authority(authority_directory)
@@ -196,14 +199,17 @@ def show_manifest(
         "evaluation_text_count": len(manifest.evaluation_texts),
         "order": order.describe_order() if (order := get_active_order(manifest)) else None,
     }
+    budget_end = describe_budget_end(manifest.training, report.member_count)
     orders, order_lines = versions.describe_orders(manifest)
     print_result(
         as_json,
-        {**fields, **orders, **settings, "members": members, "topology": report},
+        {**fields, **orders, **settings, "members": members, "topology": report}
+        | {"budget_end": budget_end},
         *(f"{name}: {value}" for name, value in fields.items() if value is not None),
         *order_lines,
         *format_assignments(settings),
         *format_forecasts(manifest.training, manifest.model),
+        budget_end,
         *(
             f"{member.site_id}: region {member.region}, {member.address or 'outbound-only'}, "
             f"key {member.key_fingerprint}, certificate "

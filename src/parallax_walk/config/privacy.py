@@ -28,6 +28,11 @@ class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # A site takes a batch above 256 only as far as its step stays within this time. A new
     # consortium gets other values for this and the batch: see training/defaults.py.
     target_step_s: float | None = None
+    # The walk runs at full speed until half of the budget is spent and `full_speed_steps` is
+    # passed. The rest lasts this many days. None lifts all pacing, as in the manifests of earlier
+    # releases. A new consortium gets 30. See journal/budget-pacing.md.
+    paced_days: float | None = None
+    full_speed_steps: int = 75_000
 
     def __post_init__(self) -> None:
         ranges = {
@@ -40,6 +45,8 @@ class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             "sparsity": (1, 1024),
             "max_notes_per_unit": (1, 16),
             "target_step_s": (0.001, 86_400),
+            "paced_days": (0.0001, 3650),
+            "full_speed_steps": (0, 10**12),
         }
         for name, (minimum, maximum) in ranges.items():
             value = getattr(self, name)

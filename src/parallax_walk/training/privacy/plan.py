@@ -137,6 +137,11 @@ def get_spent_share(planned_visit_count: int, visit_count: float) -> float:
     return math.log1p(visit_count / _SPENDING_OFFSET) / _get_log_horizon(planned_visit_count)
 
 
+def count_visits_at_share(planned_visit_count: int, spent_share: float) -> float:
+    """The inverse of `get_spent_share`."""
+    return _SPENDING_OFFSET * math.expm1(spent_share * _get_log_horizon(planned_visit_count))
+
+
 def _get_log_horizon(planned_visit_count: int) -> float:
     charged_count = planned_visit_count * (1 + _SURVEY_SHARE) + _SURVEY_COUNT
     return math.log1p(charged_count / _SPENDING_OFFSET)
@@ -151,7 +156,7 @@ def compute_step_allowance(
     """
     accountant = create_filter(privacy.epsilon, privacy.delta)
     planned_count, share = privacy.planned_visit_count, spent / accountant.limit
-    visit_count = _SPENDING_OFFSET * math.expm1(min(1.0, share) * _get_log_horizon(planned_count))
+    visit_count = count_visits_at_share(planned_count, min(1.0, share))
     increment = get_spent_share(planned_count, visit_count + 1 / steps_per_visit) - share
     if committed_visit_count < planned_count and 1 - share > _MIN_REMAINING_SHARE:
         # The surveys' reserve stays ahead, so that even the last visit leaves most of the rest.
