@@ -148,3 +148,5 @@ class NodeStatus(msgspec.Struct, frozen=True):
     privacy_budget: BudgetStatus | None = None
     # Set while the inference worker does not respond.
     inference_error: str | None = None
+    # Why and how the walk is slowed to save privacy budget. None at full speed.
+    pacing_notice: str | None = None

@@ -47,6 +47,7 @@ def format_status(status: NodeStatus) -> str:
         "walk": "running" if status.pause_reason is None else f"paused: {status.pause_reason}",
         "required sites": format_required_sites(status),
         "step": f"{status.step} (published: {status.published_step})",
+        "pace": status.pacing_notice,
         "evaluating": f"step {status.evaluating_step}" if status.evaluating_step else "",
         "publication": status.publication_notice,
         "evaluation": status.evaluation_error,

@@ -1,6 +1,7 @@
 """Describing a site's state for operators."""
 
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.pacing import describe_pace, get_pace
 from parallax_walk.engine.pauses import get_pause
 from parallax_walk.engine.routing.congestion import CONGESTED_MESSAGE
 from parallax_walk.engine.site import SiteEngine
@@ -20,6 +21,7 @@ def get_node_status(
     configured = [edge.neighbor for edge in context.topology.static_view.edges[context.site]]
     pause = get_pause(site, is_revoked, key_error)
     route = decode_walk_state(replica.committed.entries[0].walk_state).route
+    pace = get_pace(context, replica.committed.entries[0])
     exclusion = context.visit_backoff.describe_suspension()
     if context.congestion.is_saturated:
         exclusion = CONGESTED_MESSAGE
@@ -57,6 +59,7 @@ def get_node_status(
         consecutive_held_count=anchor.review.consecutive_held_count,
         evaluating_step=anchor.staged.step if is_verdict_pending(anchor) else None,
         publication_notice=site.publisher.get_notice(),
+        pacing_notice=None if pause else describe_pace(pace),
         evaluation_error=site.publisher.evaluations.error,
         has_manifest_conflict=context.manifest_conflict is not None,
         voter_id=context.voter.voter_id,

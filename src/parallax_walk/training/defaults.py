@@ -14,7 +14,7 @@ _MAX_PRIVATE_RATE = 1 / 100
 # The delay tolerance as a multiple of the private rate. It relies on the preconditioner, without
 # which some models oscillate at half of it. See journal/automatic-depth.md.
 _DELAY_MARGIN = 4
-_DEFAULT_PRIVACY = PrivacySettings(expected_batch_size=512, target_step_s=5.0)
+_DEFAULT_PRIVACY = PrivacySettings(expected_batch_size=512, target_step_s=5.0, paced_days=30.0)
 _TUNED_NAMES = (
     "steps_per_visit",
     "learning_rate",
@@ -66,5 +66,7 @@ def reset_tuning(settings: TrainingSettings, noise_tolerance: float) -> Training
             epsilon=privacy.epsilon,
             delta=privacy.delta,
             planned_visit_count=privacy.planned_visit_count,
+            paced_days=privacy.paced_days,
+            full_speed_steps=privacy.full_speed_steps,
         ),
     )

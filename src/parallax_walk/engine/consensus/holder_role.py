@@ -10,6 +10,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Resign
+from parallax_walk.engine.pacing import Pacer
 from parallax_walk.engine.reservations.client import Reservations
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.lookahead import Lookahead
@@ -56,10 +57,11 @@ class HolderRole:
         self._lookahead = lookahead
         self._reservations = reservations
         self._clock = WalkClock(context)
+        self._pacer = Pacer(context, replica)
         self._update_monitor = UndeliveredUpdateMonitor(context)
         self._turn_monitor = LostTurnMonitor(context)
         self._turn: Turn | None = None
-        self._heartbeat_at = self._turn_started_at = 0.0
+        self._heartbeat_at = self._turn_started_at = self._batch_named_at = 0.0
         # The weights of saves for which a turn has already timed out.
         self._overdue_hashes: set[bytes] = set()
         self._writable_at = context.get_time()
@@ -125,6 +127,7 @@ class HolderRole:
             self._proposer.sender,
             self._publisher,
             self._lookahead,
+            self._pacer,
             entry,
             self._clock.take_local_time(entry.record),
             self.poll,
@@ -201,7 +204,8 @@ class HolderRole:
         election_count = replica.latest.chain.tail.epoch - replica.anchor.epoch
         timeout_s *= 2 ** max(0, election_count - MAX_PROMPT_ELECTION_COUNT)
         timeout_s += get_vote_delay_s(self._context.topology, replica.anchor)
-        stalled_s = self._context.get_time() - max(turn.received_at, replica.committed_at)
+        progress_at = max(turn.received_at, replica.committed_at, self._batch_named_at)
+        stalled_s = self._context.get_time() - progress_at
         return replica.latest.chain.uncommitted_count > 0 and stalled_s > timeout_s
 
     def _propose_child(self, turn: Turn, handoff: Handoff) -> None:
@@ -231,7 +235,7 @@ class HolderRole:
         )
         self._proposer.propose(ProposeChild(entry), turn.walk.route)
         replica.apply_input(TakeToken(expects_save=False))
-        turn.parent = entry.record
+        turn.parent, self._batch_named_at = entry.record, context.get_time()
 
     def _drop_token(self, turn: Turn, cause: str) -> None:
         self._turn = None

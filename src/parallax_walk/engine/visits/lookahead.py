@@ -7,6 +7,7 @@ import msgspec
 
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.pacing import get_pace
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.early_update import EarlyUpdate, encode_early_update
@@ -73,7 +74,8 @@ class Lookahead:
         elif self._visit is None:
             self._remember_records(chain)
             distance = walk.route.index(context.site)
-            if distance and self._may_start_visit(chain.tail):
+            max_distance = get_pace(context, chain.entries[-1]).limit_depth(distance)
+            if 0 < distance <= max_distance and self._may_start_visit(chain.tail):
                 self._start_visit(chain.tail, walk, distance)
 
     def require_visit(self, chain: Chain, walk: WalkState) -> EarlyVisit | None:

@@ -12,7 +12,7 @@ from parallax_walk.adapter.codec import encode_weights
 from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Rollback
-from parallax_walk.engine import events, timeouts
+from parallax_walk.engine import events, pacing, timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.routing.network import CONTROL_SIZE
 from parallax_walk.engine.versions.publisher import Publisher
@@ -77,6 +77,7 @@ class Turn:
         sender: HandoffSender,
         publisher: Publisher,
         lookahead: Lookahead,
+        pacer: pacing.Pacer,
         entry: Entry,
         parent_time: float,
         on_outcome: Callable[[], None],
@@ -86,6 +87,7 @@ class Turn:
         self._sender = sender
         self._publisher = publisher
         self._lookahead = lookahead
+        self._pacer = pacer
         self._builder = RecordBuilder(context, publisher, parent_time)
         self._on_outcome = on_outcome
         self.parent = entry.record
@@ -111,6 +113,7 @@ class Turn:
     def choose_work(self, chain: Chain) -> None:
         """Start what is due, while the turn is idle. `chain` ends in the parent."""
         context, parent = self._context, self.parent
+        held_s = context.get_time() - self.received_at
         if context.manifest.serial > parent.manifest_serial:
             self._outcome = Outcome(Kind.MEMBERSHIP)
         elif context.is_draining:
@@ -120,19 +123,15 @@ class Turn:
             if self.is_idle and self._builder.needs_other_acceptors(chain):
                 self._outcome = Outcome(Kind.MEMBERSHIP)
         elif self._publisher.is_walk_idle(parent):
-            if self._builder.needs_renaming(parent) and (
-                base := self._weights.get(parent.weights_hash)
-            ):
-                weights = base.weights.name_cryptographically()
-                self._replace_weights(weights, base, Outcome(Kind.MEMBERSHIP))
-            elif self._builder.has_pending_change(chain):
-                self._outcome = Outcome(Kind.MEMBERSHIP)
+            self._choose_idle_work(chain)
         elif (
             context.disk.is_hung
             or context.visit_backoff.is_excluded_for_fault
             or not (context.host.trainer.is_ready() or self._lookahead.has_result)
         ):
             self._outcome = Outcome(Kind.SKIP)
+        elif self._pacer.compute_wait_s(chain, held_s) > 0:
+            self._choose_idle_work(chain, pacing.is_keepalive_due(parent, held_s))
         elif self._get_depth():
             self._poll_early_visit(chain)
         elif base := self._get_parent_weights():
@@ -186,6 +185,16 @@ class Turn:
             chain, outcome.kind, walk, outcome.update, outcome.visit, outcome.rollback
         )
         return Handoff(entry, walk.route, outcome.update)
+
+    def _choose_idle_work(self, chain: Chain, is_record_due: bool = False) -> None:
+        parent = self.parent
+        if self._builder.needs_renaming(parent) and (
+            base := self._weights.get(parent.weights_hash)
+        ):
+            weights = base.weights.name_cryptographically()
+            self._replace_weights(weights, base, Outcome(Kind.MEMBERSHIP))
+        elif is_record_due or self._builder.has_pending_change(chain):
+            self._outcome = Outcome(Kind.MEMBERSHIP)
 
     def _is_overdue(self, started_at: float) -> bool:
         context = self._context

@@ -54,6 +54,7 @@ function listAlarms(status) {
   return [
     heldCount > 0 && `Versions held since the last publication: ${heldCount}. The newest: ${held.at(-1)?.reason}`,
     heldCount === 0 && status.publication_notice && `Publication: ${status.publication_notice}`,
+    status.pacing_notice && `The walk is ${status.pacing_notice}`,
     status.trainer_error && `Trainer of this site: ${status.trainer_error}`,
     status.inference_error && `Inference at this site: ${status.inference_error}`,
     status.evaluation_error && `Evaluation at this site: ${status.evaluation_error}`,
