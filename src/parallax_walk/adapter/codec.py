@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 import msgspec
 import numpy as np
 
+from parallax_walk.adapter import linear_hash
 from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH, Chunk, decode_chunk, encode_chunk
 from parallax_walk.adapter.update import WeightsBuilder
 from parallax_walk.adapter.update_codec import UPDATE_FORMAT_VERSION, UpdateDecoder
@@ -20,7 +21,7 @@ from parallax_walk.adapter.weights import (
     check_checksum,
     split_pages,
 )
-from parallax_walk.adapter.weights_hash import compute_page_digests, compute_paged_hash
+from parallax_walk.adapter.weights_hash import PAGE_LENGTH, compute_page_digests, compute_paged_hash
 from parallax_walk.errors import CorruptDataError
 
 FORMAT_VERSION = 1
@@ -107,22 +108,27 @@ def create_snapshot(blob: bytes, base_snapshot: bytes | None, weights_hash: byte
         if base is None or base.has_base:
             raise CorruptDataError("the encoded weights are a diff, but no snapshot is their base")
         check_base_size(base.parameter_count, parsed.parameter_count)
-    digests, chunks = [], []
+    count, is_linear = parsed.parameter_count, linear_hash.is_linear_hash(weights_hash)
+    digests, sums, chunks = [], [], []
     for index in range(len(parsed.chunks)):
         values = parsed.decode_values(index).astype(parsed.dtype, copy=False)
         if base is not None:
             old = change_grid(base.decode_values(index), base.grid_step, parsed.grid_step)
             np.add(values, old, out=values, casting="unsafe")
             chunks.append(encode_chunk(values, parsed.dtype))
-        digests.append(compute_page_digests(split_pages(values)))
+        pages = split_pages(values)
+        digests.append(compute_page_digests(pages))
+        if is_linear:
+            indices = index * CHUNK_LENGTH // PAGE_LENGTH + np.arange(len(pages))
+            sums.append(linear_hash.compute_page_sums(pages, indices, count))
     if base is not None:
         blob = _serialize_blob(msgspec.structs.replace(parsed, has_base=False, chunks=chunks))
-    paged_hash = compute_paged_hash(
-        np.concatenate(digests), parsed.grid_step, parsed.parameter_count
-    )
-    # Only weights with a flat or a linear hash are decoded whole.
-    is_paged = paged_hash == weights_hash and parsed.checksum == weights_hash[:CHECKSUM_SIZE]
-    if not is_paged and decode_weights(blob, None).match_hash(weights_hash) is None:
+    name = paged_hash = compute_paged_hash(np.concatenate(digests), parsed.grid_step, count)
+    if is_linear:
+        name = linear_hash.hash_sums(np.concatenate(sums), parsed.grid_step, count)
+    is_valid = name == weights_hash and parsed.checksum in (paged_hash, paged_hash[:CHECKSUM_SIZE])
+    # Only weights with a flat hash are decoded whole.
+    if not is_valid and decode_weights(blob, None).match_hash(weights_hash) is None:
         raise CorruptDataError(f"the blob does not encode weights {weights_hash.hex()[:16]}")
     return blob
 

@@ -6,7 +6,6 @@ See journal/token-pipeline.md.
 """
 
 import struct
-from collections.abc import Sequence
 from functools import lru_cache
 
 import numpy as np
@@ -19,6 +18,7 @@ from parallax_walk.adapter.weights_hash import PAGE_LENGTH
 Sums = NDArray[np.uint64]
 
 LANE_COUNT = 6
+MAX_GRID_RATIO = 64
 _ROW_LENGTH = 256
 _ROWS_PER_PAGE = PAGE_LENGTH // _ROW_LENGTH
 _MODULUS = 2**32 - 5
@@ -35,11 +35,11 @@ def is_linear_hash(name: bytes) -> bool:
 
 
 def compute_page_sums(
-    pages: Sequence[NDArray[np.signedinteger]], page_indices: NDArray[np.intp], parameter_count: int
+    pages: list[NDArray[np.signedinteger]], page_indices: NDArray[np.intp], parameter_count: int
 ) -> Sums:
-    """Return the sums of each page at the ascending `page_indices`."""
+    """Return the sums of each of `pages`, which are those at the ascending `page_indices`."""
     rows = (page_indices[:, None] * _ROWS_PER_PAGE + np.arange(_ROWS_PER_PAGE)).reshape(-1)
-    row_sums = _compute_row_sums([pages[index] for index in page_indices], rows, parameter_count)
+    row_sums = _compute_row_sums(pages, rows, parameter_count)
     sums: Sums = row_sums.reshape(-1, _ROWS_PER_PAGE, LANE_COUNT).sum(axis=1) % _MODULUS
     return sums
 
@@ -77,6 +77,19 @@ def add_hashes(first: bytes, second: bytes) -> bytes | None:
     residues = np.frombuffer(first[:_SUMS_SIZE] + second[:_SUMS_SIZE], "<u4").reshape(2, -1)
     total = residues.sum(axis=0, dtype=np.uint64) % _MODULUS
     return bytes(total.astype("<u4").data) + first[_SUMS_SIZE:]
+
+
+def refine_hash(name: bytes, grid_step: float, parameter_count: int) -> bytes | None:
+    """Return the hash of the same weights on the grid of `grid_step`.
+
+    None means that `name` is not linear, or that its grid is no small multiple of `grid_step`.
+    """
+    for ratio in range(1, MAX_GRID_RATIO + 1):
+        old_step = grid_step * ratio
+        if old_step / grid_step == ratio and has_grid(name, old_step, parameter_count):
+            residues = np.frombuffer(name[:_SUMS_SIZE], "<u4").astype(np.uint64)
+            return hash_sums(residues[None] * np.uint64(ratio), grid_step, parameter_count)
+    return None
 
 
 def _create_suffix(grid_step: float, parameter_count: int) -> bytes:

@@ -199,7 +199,7 @@ def decode_deltas(stream: bytes, max_delta_count: int) -> Update | None:
 
     None means that the diff has another encoding. No weights are needed.
     """
-    if stream[0] != UPDATE_FORMAT_VERSION:
+    if stream[:1] != bytes([UPDATE_FORMAT_VERSION]):
         return None
     frames = _split_frames(memoryview(stream)[1:])
     header = _decode_value(next(frames), _Header)
@@ -241,10 +241,11 @@ def _encode_segment(
 
 
 def _split_frames(data: memoryview) -> Iterator[memoryview]:
-    while data:
+    while len(data) >= _LENGTH.size:
         end = _LENGTH.size + _LENGTH.unpack_from(data)[0]
         yield data[_LENGTH.size : end]
         data = data[end:]
+    raise CorruptDataError("the encoded update ends before its last segment")
 
 
 def _decode_segment(

@@ -114,7 +114,8 @@ class Weights:
         else:
             sums = np.empty((len(self.pages), linear_hash.LANE_COUNT), np.uint64)
             indices = np.arange(len(self.pages))
-        sums[indices] = linear_hash.compute_page_sums(self.pages, indices, count)
+        pages = [self.pages[index] for index in indices]
+        sums[indices] = linear_hash.compute_page_sums(pages, indices, count)
         result._page_sums = sums
         result.weights_hash = linear_hash.hash_sums(sums, self.grid_step, count)
         return result
