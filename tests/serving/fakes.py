@@ -65,6 +65,7 @@ class FakeBackend:
         self.quorum_replied = threading.Event()
         self.quorum_replied.set()
         self.min_steps = []
+        self.leased_steps = set()
         self.oldest_slot, self.newest_slot = 1, newest_slot
         self.missing_slots = range(0)
         self.read_record_count = 0
@@ -128,7 +129,9 @@ class FakeBackend:
             for step, weights in sorted(self.weights.items())
         ]
 
-    def get_version(self, step=None):
+    def get_version(self, step=None, renews_lease=True):
+        if step and renews_lease:
+            self.leased_steps.add(step)
         step = max(self.weights, default=None) if step is None else step
         return Version(step, self.weights[step].weights_hash, 0) if step in self.weights else None
 

@@ -88,10 +88,10 @@ class SiteBackend:
     def list_versions(self) -> list[VersionStatus]:
         return reporting.list_version_statuses(self._site)
 
-    def get_version(self, step: int | None = None) -> Version | None:
+    def get_version(self, step: int | None = None, renews_lease: bool = True) -> Version | None:
         versions = reversed(self._site.publisher.list_published())
         version = next((item for item in versions if step in (None, item.step)), None)
-        if step and version:
+        if step and version and renews_lease:
             self._site.publisher.archive.leases.renew_lease(step)
         return version
 

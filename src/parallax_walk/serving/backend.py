@@ -28,11 +28,11 @@ class NodeBackend(Protocol):
     def list_versions(self) -> list[VersionStatus]:
         """Return the published versions on this site's disk, oldest first."""
 
-    def get_version(self, step: int | None = None) -> Version | None:
+    def get_version(self, step: int | None = None, renews_lease: bool = True) -> Version | None:
         """Return the stored published version at `step`, or the newest one if `step` is None.
 
         The newest stored version may be stale: only `resolve_version` keeps reads monotonic.
-        A version that is found by its `step` stays on this site's disk for the time of a lease.
+        With `renews_lease`, a version that is found by its `step` stays on the disk for a time.
         """
 
     async def resolve_version(self, min_step: int | None) -> Version:

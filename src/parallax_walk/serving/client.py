@@ -41,6 +41,7 @@ from parallax_walk.serving.wire import (
 from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 
 Result = TypeVar("Result")
+AddFiles = Callable[[Path], None]
 
 # The reads from one site, if other readers raise the stored step during each of them.
 MAX_READ_ATTEMPTS = 3
@@ -127,41 +128,60 @@ class Client:
         body = {**parameters, "messages": messages}
         return self._request_answer("/v1/chat/completions", body, step)
 
-    def export_version(self, output_directory: str | Path, step: int | None = None) -> Path:
-        """Download a PEFT adapter into a new subdirectory named by its step, and return it."""
-        return self._export_adapter(Path(output_directory), step, selects_best=False)
+    def export_version(
+        self,
+        output_directory: str | Path,
+        step: int | None = None,
+        add_files: AddFiles | None = None,
+        *,
+        renews_lease: bool = True,
+    ) -> Path:
+        """Download a PEFT adapter into a new subdirectory named by its step, and return it.
 
-    def export_best_version(self, output_directory: str | Path) -> Path:
+        `add_files` gets the directory before it has its final path. Without `renews_lease`, the
+        site does not count `step` among those that it keeps for its readers.
+        """
+        query = "" if renews_lease else "?lease=false"
+        return self._export_adapter(Path(output_directory), step, False, add_files, query)
+
+    def export_best_version(
+        self, output_directory: str | Path, add_files: AddFiles | None = None
+    ) -> Path:
         """Export the best version of the first site that has reached the highest step seen."""
-        return self._export_adapter(Path(output_directory), None, selects_best=True)
+        return self._export_adapter(Path(output_directory), None, True, add_files)
 
     def list_versions(self) -> list[VersionStatus]:
         """List the first site that has reached the highest step seen, or else the least behind."""
-        genesis_hash, min_step = self._get_genesis_hash(), 0
+        genesis_hash, min_step = self.get_genesis_hash(), 0
         # Listing stores no step, so it needs no writable state_directory.
         with suppress(StorageError):
             min_step = StepStore(self._state_directory, genesis_hash).read_step()
+        return self.fetch_versions(min_step).data
+
+    def fetch_versions(self, min_step: int) -> VersionsBody:
+        """Ask the first site that has reached `min_step`, or else the least behind."""
+        genesis_hash = self.get_genesis_hash()
         outdated_lists = []
 
-        def list_from_site(url: str) -> list[VersionStatus]:
-            versions = self._fetch_versions(url, genesis_hash)
+        def list_from_site(url: str) -> VersionsBody:
+            versions = self._request_versions(url, genesis_hash)
             if versions.get_reached_step(min_step) < min_step:
                 outdated_lists.append(versions)
                 raise SiteError(f"the site has not reached step {min_step}")
-            return versions.data
+            return versions
 
         try:
             return self._transport.call_with_failover(list_from_site)
         except (SiteError, ReadRefusedError):
             if not outdated_lists:
                 raise
-            return max(outdated_lists, key=lambda item: item.get_reached_step(min_step)).data
+            return max(outdated_lists, key=lambda item: item.get_reached_step(min_step))
 
     def find_version(self, step: int, genesis_hash: str) -> VersionStatus:
         """Return the version at `step` from the first site of `genesis_hash` that stores it."""
 
         def find_at_site(url: str) -> VersionStatus:
-            versions = {item.step: item for item in self._fetch_versions(url, genesis_hash).data}
+            versions = {item.step: item for item in self._request_versions(url, genesis_hash).data}
             if step not in versions:
                 raise SiteError(
                     f"the node stores no version at step {step}; it stores steps {list(versions)}"
@@ -226,23 +246,37 @@ class Client:
             lambda url: decode_json(self._transport.send_request(url + route).data, body_type)
         )
 
-    def _get_genesis_hash(self) -> str:
+    def get_genesis_hash(self) -> str:
         if self._genesis_hash is None:
             self._genesis_hash = self._get_json(f"/v1/models/{MODEL_NAME}", ModelBody).genesis_hash
         return self._genesis_hash
 
-    def _fetch_versions(self, url: str, genesis_hash: str) -> VersionsBody:
+    def _request_versions(self, url: str, genesis_hash: str) -> VersionsBody:
         headers = {GENESIS_HEADER: genesis_hash}
         response = self._transport.send_request(f"{url}/v1/versions", None, headers)
         return decode_json(response.data, VersionsBody)
 
-    def _export_adapter(self, parent: Path, step: int | None, selects_best: bool) -> Path:
+    def _export_adapter(
+        self,
+        parent: Path,
+        step: int | None,
+        selects_best: bool,
+        add_files: AddFiles | None,
+        query: str = "",
+    ) -> Path:
         try:
-            return self._write_adapter(parent, step, selects_best)
+            return self._write_adapter(parent, step, selects_best, add_files, query)
         except OSError as error:
             raise StorageError(f"cannot export to {parent}: {error}") from None
 
-    def _write_adapter(self, parent: Path, step: int | None, selects_best: bool) -> Path:
+    def _write_adapter(
+        self,
+        parent: Path,
+        step: int | None,
+        selects_best: bool,
+        add_files: AddFiles | None,
+        query: str,
+    ) -> Path:
         parent.mkdir(parents=True, exist_ok=True)
         # A repeated selection of the same best version needs no second download.
         downloaded_steps: list[int] = []
@@ -253,7 +287,7 @@ class Client:
             ) -> tuple[int, str]:
                 for earlier_download in Path(staging).iterdir():
                     shutil.rmtree(earlier_download)
-                route = f"/v1/versions/{'latest' if step is None else step}/adapter.zip"
+                route = f"/v1/versions/{'latest' if step is None else step}/adapter.zip{query}"
                 response = self._transport.send_request(
                     url + route, None, headers, False, timeout_s
                 )
@@ -270,7 +304,7 @@ class Client:
                 url: str, headers: Mapping[str, str], timeout_s: float
             ) -> tuple[int, str]:
                 """`min_step` applies to the site's newest step, because the best can be older."""
-                versions = self._fetch_versions(url, headers[GENESIS_HEADER])
+                versions = self._request_versions(url, headers[GENESIS_HEADER])
                 min_step = int(headers[MIN_STEP_HEADER])
                 best_step = select_best_step(versions, min_step)
                 pinned_headers = {**headers, MIN_STEP_HEADER: "0"}
@@ -283,6 +317,8 @@ class Client:
 
             download = download_best if selects_best else download_adapter
             name = self._read_version(download, is_pinned=step is not None)
+            if add_files is not None:
+                add_files(Path(staging, name))
             return move_new_directory(Path(staging, name), parent / name)
 
     def _request_answer(self, route: str, fields: dict[str, Any], step: int | None) -> Answer:
@@ -316,7 +352,7 @@ class Client:
         self, read: Callable[[str, Mapping[str, str], float], tuple[int, Result]], is_pinned: bool
     ) -> Result:
         """Call `read`, which returns a step and a result, and store the step before returning."""
-        genesis_hash = self._get_genesis_hash()
+        genesis_hash = self.get_genesis_hash()
         store = StepStore(self._state_directory, genesis_hash)
 
         def read_from_site(url: str) -> Result:

@@ -21,12 +21,20 @@ def sync_directory(directory: Path) -> None:
             raise
 
 
+def replace_file(path: Path, data: bytes) -> None:
+    temporary_path = path.with_name(f".{path.name}.new")
+    temporary_path.write_bytes(data)
+    _sync_file(temporary_path)
+    temporary_path.replace(path)
+    sync_directory(path.parent)
+
+
 def move_new_directory(source: Path, destination: Path) -> Path:
-    """Rename `source` durably. An existing `destination` is kept, and must hold the same files."""
+    """Rename `source` durably. An existing `destination` only gains the files that it lacks."""
+    names = [path.name for path in source.iterdir()]
+    for name in names:
+        _sync_file(source / name)
     if not destination.exists():
-        for path in source.iterdir():
-            with path.open("r+b") as file:
-                os.fsync(file.fileno())
         sync_directory(source)
         try:
             source.rename(destination)
@@ -37,11 +45,19 @@ def move_new_directory(source: Path, destination: Path) -> Path:
         else:
             sync_directory(destination.parent)
             return destination
-    names = [path.name for path in source.iterdir()]
-    _, different, missing = filecmp.cmpfiles(source, destination, names, shallow=False)
-    if different or missing:
+    existing_names = [name for name in names if (destination / name).exists()]
+    _, different, unreadable = filecmp.cmpfiles(source, destination, existing_names, shallow=False)
+    if different or unreadable:
         raise ConfigurationError(
-            f"{destination} exists and differs in {', '.join(sorted(different + missing))}; "
+            f"{destination} exists and differs in {', '.join(sorted(different + unreadable))}; "
             "remove it or choose another output directory"
         )
+    for name in set(names).difference(existing_names):
+        (source / name).rename(destination / name)
+    sync_directory(destination)
     return destination
+
+
+def _sync_file(path: Path) -> None:
+    with path.open("r+b") as file:
+        os.fsync(file.fileno())

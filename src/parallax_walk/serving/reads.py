@@ -111,11 +111,13 @@ class Reader:
         self._load_lock = asyncio.Lock()
         self._weights = SharedLoads(self._read_weights, WEIGHTS_CACHE_S)
 
-    async def resolve_version(self, min_step: int | None, pinned_step: int | None) -> Version:
+    async def resolve_version(
+        self, min_step: int | None, pinned_step: int | None, renews_lease: bool = True
+    ) -> Version:
         if pinned_step is None:
             return await self._backend.resolve_version(min_step)
         published = self._backend.get_newest_record()[0].published
-        is_stored = self._backend.get_version(pinned_step) is not None
+        is_stored = self._backend.get_version(pinned_step, renews_lease) is not None
         manifest = self._backend.get_manifest()
         if not is_stored and pinned_step in list_withdrawn_steps(manifest, published):
             reasons = [v.reason for v in manifest.withdrawn_versions if v.step == pinned_step]
@@ -124,7 +126,7 @@ class Reader:
             raise ApiError(410, "version_withdrawn", message, "model")
         # Waits for the node to catch up, and for a version that is still on its way.
         await self._backend.resolve_version(pinned_step)
-        version = self._backend.get_version(pinned_step)
+        version = self._backend.get_version(pinned_step, renews_lease)
         if version is None:
             steps = [stored.step for stored in self._backend.list_versions()]
             message = f"this site stores no version at step {pinned_step}; it stores {steps}"

@@ -102,7 +102,11 @@ class VersionRoutes:
     async def download_adapter(self, request: web.Request) -> web.StreamResponse:
         selector = request.match_info["step"]
         pinned_step = None if selector == "latest" else parse_natural_number(selector, "step")
-        version = await self._resolve_version(read_min_step_header(request), pinned_step)
+        min_step, renews_lease = (
+            read_min_step_header(request),
+            request.query.get("lease") != "false",
+        )
+        version = await self._resolve_version(min_step, pinned_step, renews_lease)
         name = format_adapter_name(version.step)
         connection, logged = get_connection(request), request[LOGGED_KEY]
         logged.set_version(version)
@@ -148,17 +152,21 @@ class VersionRoutes:
         await self._backend.store_weights(weights)
         return build_json_response({"weights_hash": weights_hash})
 
-    async def _resolve_version(self, min_step: int | None, pinned_step: int | None) -> Version:
+    async def _resolve_version(
+        self, min_step: int | None, pinned_step: int | None, renews_lease: bool
+    ) -> Version:
         """A site that cannot catch up, as after its certificate expired, exports a pinned step."""
         check_pinned_step(pinned_step, min_step)
         try:
-            return await self._reader.resolve_version(min_step, pinned_step)
+            return await self._reader.resolve_version(min_step, pinned_step, renews_lease)
         except ReadRefusedError as error:
             status, sites = self._backend.get_status(), self._backend.get_manifest().sites
             is_removed = any(site.removed and site.site_id == status.site_id for site in sites)
             if status.is_caught_up or status.has_fork or status.has_manifest_conflict or is_removed:
                 raise
-            if pinned_step is not None and (version := self._backend.get_version(pinned_step)):
+            if pinned_step is not None and (
+                version := self._backend.get_version(pinned_step, renews_lease)
+            ):
                 return version
             message = f"{error}; `export --step` works with a step from `parallax versions`"
             raise ReadRefusedError(message) from None
