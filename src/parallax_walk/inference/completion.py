@@ -5,6 +5,7 @@ import random
 import time
 
 from parallax_walk.errors import ConfigurationError, ContextLengthError
+from parallax_walk.inference.grammar import SchemaConstraint
 from parallax_walk.inference.logprobs import LogprobRecorder
 from parallax_walk.inference.sampling import create_logits_processors
 from parallax_walk.inference.types import FinishReason, GenerationChunk, GenerationRequest
@@ -32,9 +33,16 @@ class Completion:
         )
         self.prompt_tokens = _encode_prompt(request, model)
         self.max_tokens = min(request.max_tokens, model.context_length - len(self.prompt_tokens))
-        self.logits_processors = create_logits_processors(
-            model, len(self.prompt_tokens), self.max_tokens
+        schema = request.json_schema
+        self.constraint = None if schema is None else SchemaConstraint(schema, model)
+        # A ban could exclude every token that the schema allows.
+        self.logits_processors = (
+            []
+            if schema
+            else create_logits_processors(model, len(self.prompt_tokens), self.max_tokens)
         )
+        # Ends this completion without the rest of its batch.
+        self.error: ConfigurationError | None = None
         self._tokenizer = model.tokenizer
         self._token_count = 0
         is_text = isinstance(request.prompt, str) and not _find_start_marker(request.prompt, model)
@@ -58,6 +66,8 @@ class Completion:
         """Return the new text. A possible start of a stop string or character is held back."""
         self._token_count += 1
         reason: FinishReason | None = "length" if self._token_count >= self.max_tokens else None
+        if self.constraint is not None and self.constraint.consume_token(token):
+            reason = "stop"
         if token in self._tokenizer.stop_tokens:
             reason = "stop"
         elif self._tokenizer.is_byte_fallback(token) or decode_continuation(
@@ -128,7 +138,7 @@ def _encode_prompt(request: GenerationRequest, model: AdapterModel) -> list[int]
         if len(text) > context_length * _MAX_CHARACTERS_PER_TOKEN:
             raise ContextLengthError(f"the prompt has {len(text)} characters, but {limit}")
         if request.messages:
-            tokens = tokenizer.encode_chat(request.messages)
+            tokens = tokenizer.encode_chat(request.messages, request.uses_reasoning)
         elif marker := _find_start_marker(text, model):
             start_tokens = tokenizer.start_tokens or tokenizer.end_tokens
             tokens = start_tokens + tokenizer.encode_text(text.removeprefix(marker))

@@ -2,6 +2,7 @@
 
 import torch
 
+from parallax_walk.errors import ConfigurationError
 from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.sampling import sample_tokens
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
@@ -104,6 +105,8 @@ class GenerationBatch:
             for processor in completion.logits_processors:
                 history = sequences.tokens[row, sequences.mask[row].bool()]
                 scores[row] = processor(history[None], scores[row, None])[0]
+            if completion.constraint is not None:
+                completion.constraint.mask_scores(scores[row])
         parameters = [
             (item.request.temperature, item.request.top_p, 1 - item.random.random())
             for item in self.completions
@@ -117,7 +120,10 @@ class GenerationBatch:
                 continue
             if item.logprobs is not None:
                 item.logprobs.record_tokens(logits[row, None], tokens[row, None], False)
-            chunks.append((item.request_id, item.append_token(token)))
+            try:
+                chunks.append((item.request_id, item.append_token(token)))
+            except ConfigurationError as error:
+                item.error, item.is_finished = error, True
         return chunks
 
     def _remove_finished_rows(self) -> None:

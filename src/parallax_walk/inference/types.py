@@ -29,6 +29,10 @@ class GenerationRequest(msgspec.Struct, frozen=True):
     client_id: int = 0
     # True if a seeded sample need not repeat exactly.
     allows_shared_batch: bool = False
+    # A JSON schema that the text must satisfy.
+    json_schema: str | None = None
+    # None leaves it to the chat template.
+    uses_reasoning: bool | None = None
 
 
 class TokenLogprob(msgspec.Struct, frozen=True, array_like=True):

@@ -14,6 +14,9 @@ from parallax_walk.serving.wire import MODEL_NAME
 MAX_CHOICE_COUNT = 32
 DEFAULT_COMPLETION_TOKENS = 16
 DEFAULT_CHAT_TOKENS = 256
+# A JSON text that is cut off is useless.
+DEFAULT_JSON_TOKENS = 1024
+MAX_SCHEMA_BYTES = 64 * 1024
 MAX_TOP_LOGPROB_COUNT = 20
 SEED_MODULUS = 2**63
 # SEED_MODULUS over the golden ratio: the choices of seeds under 10**17 apart share no seed.
@@ -29,7 +32,6 @@ NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "logit_bias": ({},),
     "modalities": (["text"],),
     "presence_penalty": (0,),
-    "response_format": ({"type": "text"},),
     "store": (False,),
     "suffix": ("",),
     "tool_choice": ("none", "auto"),
@@ -57,6 +59,20 @@ class StreamOptions(msgspec.Struct):
     include_usage: bool = False
 
 
+class SchemaFormat(msgspec.Struct):
+    schema: dict[str, Any]
+
+
+class ResponseFormat(msgspec.Struct, forbid_unknown_fields=True):
+    type: Literal["text", "json_object", "json_schema"]
+    json_schema: SchemaFormat | None = None
+
+
+class TemplateOptions(msgspec.Struct, forbid_unknown_fields=True):
+    enable_thinking: bool | None = None
+    thinking: bool | None = None
+
+
 class CommonBody(msgspec.Struct, kw_only=True):
     model: str = MODEL_NAME
     min_step: Annotated[int, Meta(ge=0, lt=10**18)] | None = None
@@ -67,6 +83,7 @@ class CommonBody(msgspec.Struct, kw_only=True):
     n: Annotated[int, Meta(ge=1, le=MAX_CHOICE_COUNT)] = 1
     stream: bool = False
     stream_options: StreamOptions | None = None
+    response_format: ResponseFormat = msgspec.field(default_factory=lambda: ResponseFormat("text"))
 
 
 class CompletionBody(CommonBody):
@@ -94,6 +111,8 @@ class ChatBody(CommonBody):
     max_completion_tokens: TokenCount | None = None
     logprobs: bool = False
     top_logprobs: TopLogprobCount = 0
+    reasoning_effort: Literal["none"] | None = None
+    chat_template_kwargs: TemplateOptions = msgspec.field(default_factory=TemplateOptions)
 
 
 @dataclass(frozen=True)
@@ -203,6 +222,35 @@ def _get_top_logprob_count(body: CompletionBody | ChatBody) -> int | None:
     return body.top_logprobs if body.logprobs else None
 
 
+def _encode_schema(body: CompletionBody | ChatBody) -> str | None:
+    kind, described = body.response_format.type, body.response_format.json_schema
+    if (kind == "json_schema") != (described is not None):
+        message = "response_format needs json_schema if, and only if, its type is json_schema"
+        raise ApiError(400, "invalid_request", message, "response_format")
+    if kind == "text":
+        return None
+    if body.stop:
+        message = "stop could cut off the JSON of response_format; remove one of them"
+        raise ApiError(400, "invalid_request", message, "stop")
+    schema = msgspec.json.encode(described.schema if described else {"type": "object"})
+    if len(schema) > MAX_SCHEMA_BYTES:
+        message = f"the schema has {len(schema)} bytes, above the limit of {MAX_SCHEMA_BYTES}"
+        raise ApiError(400, "invalid_request", message, "response_format")
+    return schema.decode()
+
+
+def _get_reasoning_switch(body: ChatBody, has_schema: bool) -> bool | None:
+    """A schema applies from the first token, so it turns reasoning off."""
+    options = body.chat_template_kwargs
+    values = {options.enable_thinking, options.thinking} - {None}
+    if has_schema or body.reasoning_effort == "none":
+        values.add(False)
+    if len(values) > 1:
+        message = "chat_template_kwargs turns reasoning on, but another parameter turns it off"
+        raise ApiError(400, "invalid_request", message, "chat_template_kwargs")
+    return next(iter(values), None)
+
+
 def _derive_choice_seed(seed: int | None, choice_index: int) -> int | None:
     return None if seed is None else (seed + choice_index * CHOICE_SEED_STRIDE) % SEED_MODULUS
 
@@ -211,16 +259,18 @@ def _build_generations(
     body: CompletionBody | ChatBody, token_limit: int, client_id: int
 ) -> list[GenerationRequest]:
     inputs: list[dict[str, Any]]
+    schema = _encode_schema(body)
     if isinstance(body, ChatBody):
-        inputs = [{"messages": [_convert_message(message) for message in body.messages]}]
-        max_tokens = body.max_completion_tokens or body.max_tokens
-        max_tokens = max_tokens or min(DEFAULT_CHAT_TOKENS, token_limit)
+        messages = [_convert_message(message) for message in body.messages]
+        uses_reasoning = _get_reasoning_switch(body, schema is not None)
+        inputs = [{"messages": messages, "uses_reasoning": uses_reasoning}]
+        max_tokens, default = body.max_completion_tokens or body.max_tokens, DEFAULT_CHAT_TOKENS
     else:
         prompts = _list_prompts(body.prompt)
         inputs = [{"prompt": prompt, "echoes_prompt": body.echo} for prompt in prompts]
-        max_tokens = body.max_tokens
-        if max_tokens is None:
-            max_tokens = min(DEFAULT_COMPLETION_TOKENS, token_limit)
+        max_tokens, default = body.max_tokens, DEFAULT_COMPLETION_TOKENS
+    if max_tokens is None:
+        max_tokens = min(DEFAULT_JSON_TOKENS if schema else default, token_limit)
     if max_tokens > token_limit:
         message = f"max_tokens is {max_tokens}, above api.max_completion_tokens = {token_limit}"
         raise ApiError(400, "invalid_request", message, "max_tokens")
@@ -237,6 +287,7 @@ def _build_generations(
             seed=_derive_choice_seed(body.seed, index),
             top_logprob_count=_get_top_logprob_count(body),
             client_id=client_id,
+            json_schema=schema,
         )
         for model_input in inputs
         for index in range(body.n)

@@ -147,6 +147,9 @@ class InferenceWorker:
         try:
             self._activate_version(batch.weights_hash)
             self._channel.send(Generated(batch.decode_step()))
+            for completion in batch.completions:
+                if completion.error is not None:
+                    self._report_failure(completion.request_id, completion.error)
         except Exception as error:
             for completion in batch.completions:
                 completion.is_finished = True
