@@ -28,6 +28,7 @@ $(LOWER)/installed: pyproject.toml constraints.txt
 test-lower-bounds: $(LOWER)/installed
 	$(LOWER)/bin/pytest --quiet --numprocesses auto --maxprocesses 16 --dist worksteal \
 		tests/adapter tests/cli tests/config tests/inference/test_generation.py tests/model \
+		tests/inference/test_grammar.py tests/serving/test_gguf.py \
 		tests/notes tests/admin/test_consortium_commands.py tests/cluster/test_private_walk.py \
 		tests/overlay/test_dialing.py tests/training/test_sensitivity.py \
 		tests/training/test_clipping.py \

@@ -14,6 +14,8 @@ from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.tokenizer import join_messages
 
 _REASONING_START, _REASONING_END = "<think>", "</think>"
+# The names under which templates take the switch for reasoning.
+_REASONING_OPTIONS = ("enable_thinking", "thinking")
 _INSTRUCTION_ROLES = ("system", "developer")
 _QUESTION, _ANSWER, _NEXT_QUESTION = (f"placeholder{index}x" for index in range(3))
 _DATE_DIRECTIVE_PATTERN = re.compile("%[-_0^]?[A-Za-z]")
@@ -59,7 +61,9 @@ class ChatTemplate:
         self._needs_parts = False
         self._needs_parts = self._probe_roles(("user",)) is not None
 
-    def render_prompt(self, messages: Sequence[ChatMessage]) -> str:
+    def render_prompt(
+        self, messages: Sequence[ChatMessage], uses_reasoning: bool | None = None
+    ) -> str:
         """Raise ConfigurationError if the template rejects or omits a message.
 
         If it does so for a system message, that message becomes the start of the next user message.
@@ -68,7 +72,12 @@ class ChatTemplate:
             messages = _merge_instructions(messages)
             if self._find_rejection(tuple(message.role for message in messages)):
                 raise ConfigurationError(rejection)
-        return self._render_messages(messages, is_prompt=True)
+        options = (
+            {} if uses_reasoning is None else dict.fromkeys(_REASONING_OPTIONS, uses_reasoning)
+        )
+        prompt = self._render_messages(messages, is_prompt=True, **options)
+        is_left_open = uses_reasoning is False and _has_open_reasoning(prompt)
+        return prompt + _REASONING_END if is_left_open else prompt
 
     def find_answer_frame(self, stop_texts: Sequence[str]) -> AnswerFrame | None:
         """Return None if the template renders no answer, or if no token can end one.
@@ -137,7 +146,9 @@ class ChatTemplate:
         values = [(item, self._current_time.strftime(item)) for item in directives]
         return {"chat_template": _DATE_MACRO + template, "date_directives": values}
 
-    def _render_messages(self, messages: Sequence[ChatMessage], is_prompt: bool) -> str:
+    def _render_messages(
+        self, messages: Sequence[ChatMessage], is_prompt: bool, **options: bool
+    ) -> str:
         items = [
             {
                 # Most templates know the instructions only as "system".
@@ -154,6 +165,7 @@ class ChatTemplate:
                 add_generation_prompt=is_prompt,
                 tokenize=False,
                 **self._date_options,
+                **options,
             )
         except Exception as error:
             # Besides Jinja's own errors, a template can raise any that a Python expression can.

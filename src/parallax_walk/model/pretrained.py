@@ -99,6 +99,12 @@ class PretrainedTokenizer:
         tokens = [token for text, token in vocabulary.items() if text not in self._special_texts]
         return max(tokens + self.start_tokens + self.end_tokens, default=0)
 
+    def serialize_backend(self) -> str:
+        """Return the contents of a `tokenizer.json`, or raise ValueError."""
+        if not self._tokenizer.is_fast:
+            raise ValueError("it has no tokenizer.json")
+        return self._tokenizer.backend_tokenizer.to_str()
+
     def encode_text(self, text: str) -> list[int]:
         tokens = self._tokenizer.encode(
             text, add_special_tokens=False, split_special_tokens=True, verbose=False
@@ -107,12 +113,14 @@ class PretrainedTokenizer:
             return tokens
         return [part for token in tokens for part in self._special_spellings.get(token, [token])]
 
-    def encode_chat(self, messages: Sequence[ChatMessage]) -> list[int]:
+    def encode_chat(
+        self, messages: Sequence[ChatMessage], uses_reasoning: bool | None = None
+    ) -> list[int]:
         text = join_messages(messages)
         if not self.has_chat_template:
             return self.start_tokens + self.encode_text(text)
         self._check_no_special_token(text)
-        return self._encode_rendered_text(self._template.render_prompt(messages))
+        return self._encode_rendered_text(self._template.render_prompt(messages, uses_reasoning))
 
     def encode_answer(self, text: str, previous_text: str, separator: str) -> list[int]:
         if not self.has_chat_template:

@@ -24,8 +24,10 @@ class Tokenizer(Hashable, Protocol):
     def encode_text(self, text: str) -> list[int]:
         """Return the tokens of `text`, in which nothing is interpreted as a special token."""
 
-    def encode_chat(self, messages: Sequence[ChatMessage]) -> list[int]:
-        """Return the prompt that is served for `messages`, or raise ConfigurationError."""
+    def encode_chat(
+        self, messages: Sequence[ChatMessage], uses_reasoning: bool | None = None
+    ) -> list[int]:
+        """Return the served prompt, or raise ConfigurationError. None is the template's default."""
 
     def encode_answer(self, text: str, previous_text: str, separator: str) -> list[int]:
         """Return the tokens that follow a prompt, with one stop token, which is the last.
@@ -111,7 +113,9 @@ class ByteTokenizer:
     def encode_text(self, text: str) -> list[int]:
         return list(text.encode(errors="replace"))
 
-    def encode_chat(self, messages: Sequence[ChatMessage]) -> list[int]:
+    def encode_chat(
+        self, messages: Sequence[ChatMessage], uses_reasoning: bool | None = None
+    ) -> list[int]:
         return self.start_tokens + self.encode_text(join_messages(messages))
 
     def encode_answer(self, text: str, previous_text: str, separator: str) -> list[int]:
