@@ -53,40 +53,23 @@ def wait_for_update(simulation, site, timeout_s):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="turns count only after a late round trip on every link")
 def test_site_whose_turns_are_regenerated_leaves_the_route():
-    """It does so in time in about half of all runs."""
     for seed in range(4):
         simulation, site, uploads = create_simulation(seed)
         throttle_endpoints(simulation, uploads)
         simulation.loop.run_for(OBSERVATION_S)
-        assert simulation.hosts[site].engine.context.event_counts["visit_failed"] >= 2
+        assert simulation.list_excluded_sites() == [site]
         simulation.wait_for_saves(70, OBSERVATION_S)
-        for other in simulation.list_others([site]):
-            assert simulation.hosts[other].engine.context.event_counts["visit_failed"] == 0
+        assert simulation.event_counts["visit_failed"] == 0
 
 
-def test_regenerated_turns_count_once_all_links_are_congested():
-    simulation, site, uploads = create_simulation()
-    throttle_endpoints(simulation, uploads)
-    context = simulation.hosts[site].engine.context
-    assert simulation.loop.run_until(
-        lambda: context.congestion.are_all_links_congested, OBSERVATION_S
-    )
-    simulation.loop.run_for(OBSERVATION_S)
-    assert context.event_counts["visit_failed"] >= 2
-    simulation.wait_for_saves(70, OBSERVATION_S)
-    for other in simulation.list_others([site]):
-        assert simulation.hosts[other].engine.context.event_counts["visit_failed"] == 0
-
-
-def test_site_that_receives_tokens_too_late_is_off_the_route_until_its_links_drain():
+def test_site_that_receives_tokens_too_late_leaves_the_route_and_returns():
     simulation, site, uploads = create_simulation()
     downloads = [endpoint.peer for endpoint in uploads]
     throttle_endpoints(simulation, downloads)
-    congestion = simulation.hosts[site].engine.context.congestion
-    assert simulation.loop.run_until(lambda: congestion.is_saturated, 3 * OBSERVATION_S)
-    assert "a round trip takes over 4 s" in simulation.get_status(site).trainer_error
+    assert simulation.loop.run_until(
+        lambda: simulation.list_excluded_sites() == [site], 3 * OBSERVATION_S
+    )
     simulation.wait_for_saves(90, OBSERVATION_S)
     for endpoint in downloads:
         endpoint.bytes_per_s = endpoint.peer.bytes_per_s
@@ -126,7 +109,6 @@ def test_congested_link_is_avoided_if_a_slower_detour_is_fast_enough():
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the detour counts as a backup link")
 def test_lasting_congestion_moves_the_path_to_a_slow_detour():
     simulation = create_two_groups([(0, 5, 1000), (1, 6, 0.5)])
     endpoint = simulation.links.endpoints[5][0]
@@ -160,6 +142,7 @@ def test_turn_that_an_outage_interrupts_is_no_failed_visit(fault):
         simulation.loop.run_for(10)
     assert simulation.checker.chosen[-1].epoch > epoch
     assert simulation.event_counts["visit_failed"] == 0
+    assert simulation.list_excluded_sites() == []
 
 
 @pytest.mark.parametrize("clock_rate", [0.5, 1, 2])
@@ -174,7 +157,7 @@ def test_one_drained_link_stays_in_use_and_avoidance_expires():
     monitor = CongestionMonitor()
     for neighbor in (1, 2):
         monitor.record_status(neighbor, sent_at=0, echo_time=0, now=5)
-    assert (monitor.update_links([1, 2], 5), monitor.is_saturated) == ((1, 2), True)
+    assert monitor.update_links([1, 2], 5) == (1, 2)
     monitor.record_status(2, sent_at=6, echo_time=6, now=6)
-    assert (monitor.update_links([1, 2], 6), monitor.is_saturated) == ((1,), False)
+    assert monitor.update_links([1, 2], 6) == (1,)
     assert monitor.update_links([1, 2], 5 + AVOIDANCE_S) == ()

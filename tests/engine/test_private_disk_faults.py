@@ -61,7 +61,6 @@ def test_hung_disk_ends_a_visit_that_waits_for_its_charge():
     simulation.wait_for_saves(3, timeout_s=timeouts.WRITE_TIMEOUT_S)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the state disk is measured")
 def test_slow_budget_disk_alone_takes_less_than_a_third_of_the_walk_time():
     simulation, charge_s, duration_s = create_private_simulation(), 10.0, 60.0
     host = simulation.hosts[1]
@@ -73,7 +72,6 @@ def test_slow_budget_disk_alone_takes_less_than_a_third_of_the_walk_time():
     assert (count_events(simulation, 1, "visit_started") - visit_count) * charge_s < duration_s / 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a state write reveals a hang")
 @pytest.mark.parametrize("state_disk_slowdown", [1.0, 1e9])
 def test_charge_that_hangs_after_the_last_state_write_ends_the_visit(state_disk_slowdown):
     simulation = create_private_simulation()

@@ -103,9 +103,7 @@ def test_ledger_replies_do_not_pile_up_on_a_slow_link():
     assert simulation.machines[4].disk.rows.keys() >= set(range(1, 150))
 
 
-@pytest.mark.xfail(strict=True, reason="a site whose slow turns succeed has one in every round")
 def test_site_with_undeclared_slow_links_leaves_half_of_the_updates():
-    """Whether the site is off the route in the measured interval differs between runs."""
     for seed in range(6):
         simulation = ScriptedSimulation(8, seed, parameter_count=60_000, walk=WalkSettings())
         site = simulation.list_others(simulation.list_acceptors())[0]

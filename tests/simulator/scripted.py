@@ -70,6 +70,10 @@ class ScriptedSimulation(Simulation):
         entry = self.hosts[holder].engine.replica.latest.chain.entries[-1]
         return decode_walk_state(entry.walk_state).route
 
+    def list_excluded_sites(self):
+        """Return the sites that the newest record keeps off the route for their delays."""
+        return list(filter(self.checker.eligibility.has_penalty, self.sites))
+
     def list_others(self, sites):
         return [site for site in self.sites if site not in sites]
 

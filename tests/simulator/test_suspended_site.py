@@ -1,9 +1,11 @@
 """A site that is suspended again and again, each time too briefly for its links to time out."""
 
+import re
+
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine import suspensions, timeouts
+from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.watchdog import SilenceTimeouts
 from parallax_walk.protocol.records import Kind
 from tests.simulator.scripted import ScriptedSimulation
@@ -15,6 +17,16 @@ def suspend_repeatedly(simulation, site, count):
         simulation.loop.run_for(1.85)
         simulation.set_paused(site, False)
         simulation.loop.run_for(0.05)
+
+
+def wait_for_return(simulation, site):
+    """Wait for the time that the site's status states, and for one more round."""
+    checker, start = simulation.checker, simulation.checker.chosen[-1]
+    remaining_s = int(re.search(r"for (\d+) s", simulation.get_status(site).trainer_error)[1])
+    assert simulation.loop.run_until(
+        lambda: checker.last_update_positions[site] > start.position, remaining_s + 15
+    )
+    assert simulation.get_status(site).is_trainer_ready
 
 
 def suspend_sites(simulation, sites, count, suspension_s, run_s):
@@ -29,11 +41,13 @@ def suspend_sites(simulation, sites, count, suspension_s, run_s):
     return [record.author for record in records if record.kind is Kind.UPDATE]
 
 
-def test_site_that_runs_almost_half_the_time_keeps_its_turns():
+def test_site_that_runs_almost_half_the_time_costs_the_walk_little():
     simulation = ScriptedSimulation(5, walk=WalkSettings())
     suspend_sites(simulation, [1], 4, 1.85, 1.5)
-    authors = suspend_sites(simulation, [1], 8, 1.85, 1.5)
-    assert authors.count(1) >= len(authors) // 5 - 1 > 0
+    authors = suspend_sites(simulation, [1], 40, 1.85, 1.5)
+    # 134 s hold 335 visits.
+    assert len(authors) >= 0.95 * 335
+    assert 1 in authors
 
 
 @pytest.mark.parametrize("suspended_count", [3, 5])
@@ -52,27 +66,7 @@ def test_walk_avoids_a_site_with_short_suspensions():
     assert len(suspend_sites(simulation, [1], 15, 1.3, 0.02)) >= 44
 
 
-def test_unstable_site_has_one_turn_after_each_exclusion(monkeypatch):
-    monkeypatch.setattr(suspensions, "MAX_EXCLUSION_S", 20.0)
-    simulation = ScriptedSimulation(5, walk=WalkSettings())
-    suspend_sites(simulation, [1], 5, 1.85, 0.1)
-    assert suspend_sites(simulation, [1], 34, 1.85, 0.1).count(1) == 2
-
-
-def test_regeneration_ends_the_turn_after_an_exclusion():
-    simulation = ScriptedSimulation(5, walk=WalkSettings())
-    topology, now = simulation.hosts[1].engine.context.topology, 0.0
-    monitor = suspensions.SuspensionMonitor(lambda: now)
-    exclusions = []
-    for epoch in (1, 1, 1, 1, 1, 1, 2):
-        now += 70
-        monitor.record_suspension(now - 69.9)
-        monitor.update_exclusion(topology, 1, epoch)
-        exclusions.append(monitor.is_excluded)
-    assert exclusions == [False, False, True, True, False, False, True]
-
-
-def test_walk_avoids_the_site_until_it_runs_steadily():
+def test_walk_avoids_the_site_until_its_debt_is_paid():
     simulation = ScriptedSimulation(7, link_offsets=(1, 2), walk=WalkSettings())
     checker = simulation.checker
     suspend_repeatedly(simulation, 1, 5)
@@ -80,10 +74,8 @@ def test_walk_avoids_the_site_until_it_runs_steadily():
     suspend_repeatedly(simulation, 1, 10)
     # 19 s hold 47 visits.
     assert checker.chosen[-1].step - start.step >= 42
-    assert "suspended repeatedly" in simulation.get_status(1).trainer_error
-    simulation.loop.run_for(15)
-    assert simulation.get_status(1).is_trainer_ready
-    assert checker.last_update_positions[1] > start.position
+    assert "delayed the token" in simulation.get_status(1).trainer_error
+    wait_for_return(simulation, 1)
 
 
 def stall_links(simulation, site, count, stall_s, up_s):
@@ -102,12 +94,8 @@ def test_walk_avoids_a_site_whose_links_stall_repeatedly(stall_s, up_s):
     stall_links(simulation, 1, 8, stall_s, up_s)
     # A visit takes 0.4 s.
     assert checker.chosen[-1].step - start.step >= 0.9 * 8 * (stall_s + up_s) / 0.4
-    assert "links stall repeatedly" in simulation.get_status(1).trainer_error
-    simulation.loop.run_for(15)
-    assert simulation.get_status(1).is_trainer_ready
-    assert checker.last_update_positions[1] > start.position
-    stall_links(simulation, 1, 1, stall_s, 1.5)
-    assert simulation.get_status(1).is_trainer_ready
+    assert "delayed the token" in simulation.get_status(1).trainer_error
+    wait_for_return(simulation, 1)
 
 
 def test_walk_avoids_a_site_whose_outgoing_traffic_stalls_repeatedly():
@@ -120,7 +108,7 @@ def test_walk_avoids_a_site_whose_outgoing_traffic_stalls_repeatedly():
         steps.append(simulation.checker.chosen[-1].step)
     # 15.6 s hold 39 visits.
     assert steps[-1] - steps[4] >= 35
-    assert "links stall repeatedly" in simulation.get_status(1).trainer_error
+    assert "delayed the token" in simulation.get_status(1).trainer_error
 
 
 def test_one_late_holder_does_not_lengthen_the_timeout_for_others():
@@ -136,18 +124,7 @@ def test_one_late_holder_does_not_lengthen_the_timeout_for_others():
     assert silence_timeouts.get_timeout_s(1) == timeouts.MIN_SILENCE_TIMEOUT_S
 
 
-@pytest.mark.parametrize(
-    "has_second_neighbor",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, reason="the silence of a site's only link counts as its own outage"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_second_neighbor", [True, False])
 def test_neighbor_of_a_suspended_site_stays_on_the_route(has_second_neighbor):
     simulation = ScriptedSimulation(7, link_offsets=(1,), walk=WalkSettings())
     if not has_second_neighbor:

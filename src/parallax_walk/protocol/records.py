@@ -26,6 +26,9 @@ class Kind(StrEnum):
     GENESIS = "genesis"
     UPDATE = "update"
     SKIP = "skip"
+    # The holder's early visit had no result yet. Its update follows in a later turn.
+    PASS = "pass"
+    # Only in the ledgers of release 0.5.0. The holder kept its turn.
     YIELD = "yield"
     REGENERATE = "regenerate"
     MEMBERSHIP = "membership"
@@ -79,10 +82,12 @@ class Ancestor(Extensible, frozen=True):
 
     step: int
     weights_hash: bytes
-    # The age for which the rate was chosen. The parent's step is at most `step` plus this, plus
-    # the number of turns that overtook the site while it was late.
+    # The age for which the rate was chosen, and the number of turns that came before the update
+    # beyond those planned, as after a pass. The parent's step is at most `step` plus both.
     max_age: int
     overtaken_count: int = 0
+    # The turns that the site passed while the visit ran.
+    pass_count: int = 0
 
 
 class Visit(Extensible, frozen=True):
@@ -199,7 +204,7 @@ class Payload(Extensible, frozen=True):
     typical_interval_ms: int = 0
     # The cryptographic and the linear hash of a version's weights, until the next update.
     version_hashes: tuple[bytes, bytes] | None = None
-    # The sum of the recent updates' ages beyond the lookahead depth, less those below it.
+    # Ignored. Release 0.5.0 summed the ages beyond the lookahead depth in this position.
     excess_age: int = 0
     # Set in a recovery record since release 0.5.0. Like `visit`, it is not inherited.
     recovery: RecoveryDetails | None = None
@@ -207,6 +212,10 @@ class Payload(Extensible, frozen=True):
     lossy_generation: int = 0
     # The newest batch of privacy reservations. See `reservation_table`.
     reservation_batch_id: int = 0
+    # The site that follows the log in order to become an acceptor.
+    learner: int | None = None
+    # The `walk_time_ms` of the record that closed the previous term.
+    term_start_ms: int = 0
 
     def get_identity(self) -> Hashable:
         return Payload

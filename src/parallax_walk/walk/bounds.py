@@ -1,6 +1,8 @@
-"""The bound of promise P5 under the `sweep` policy. docs/walk.md has the proof."""
+"""The bound of promise P5 under the `sweep` policy, and those on an age. See docs/walk.md."""
 
 from parallax_walk.walk.state import ROUTE_LENGTH
+
+MAX_START_AGE_RATIO = 32
 
 
 def get_max_gap_updates(member_count: int) -> int:
@@ -12,10 +14,20 @@ def get_max_gap_updates(member_count: int) -> int:
     return max(2 * member_count - 1, member_count + ROUTE_LENGTH)
 
 
-def get_max_gap_hops(member_count: int, max_path_hops: int, yield_count: int = 0) -> int:
+def get_max_gap_hops(member_count: int, max_path_hops: int, pass_count: int = 0) -> int:
     """Return the same bound in links crossed, if no handoff crosses more than `max_path_hops`.
 
-    `yield_count` counts the yields during the wait, of which a turn causes at most two.
+    `pass_count` counts the passes during the wait. Each takes a turn, as an update does.
     """
-    update_count = get_max_gap_updates(member_count)
-    return (update_count + min(yield_count, 2 * update_count)) * max(1, max_path_hops)
+    turn_count = get_max_gap_updates(member_count)
+    return (turn_count + min(pass_count, turn_count)) * max(1, max_path_hops)
+
+
+def get_max_start_age(depth: int) -> int:
+    """Return the greatest age for which a visit starts, at the slowest site on the slowest link."""
+    return MAX_START_AGE_RATIO * (depth + 1) if depth else 0
+
+
+def get_max_delay_updates(member_count: int) -> int:
+    """Return the most updates that an early visit waits for its turn, or for the next one."""
+    return 2 * get_max_gap_updates(member_count)

@@ -1,15 +1,17 @@
 """Maintains the route of upcoming holders under the selected transition policy."""
 
 from bisect import bisect
+from collections.abc import Iterator
 from dataclasses import replace
+from itertools import count
 from random import Random
 
 from parallax_walk.config.manifest import Policy
 from parallax_walk.walk.region_skew import RunLimits
-from parallax_walk.walk.state import MAX_ROUTE_LENGTH, ROUTE_LENGTH, WalkState
+from parallax_walk.walk.state import ROUTE_LENGTH, WalkState
 from parallax_walk.walk.sweep import choose_sweep_site, create_site_mask
+from parallax_walk.walk.tour import TourOrders, get_tour
 from parallax_walk.walk.view import NetworkView
-from parallax_walk.walk.visit_times import select_candidates
 
 
 def advance_walk(
@@ -19,16 +21,14 @@ def advance_walk(
     policy: Policy,
     diff_bytes: int,
     seed: bytes,
-    lookahead_depth: int = 0,
     run_limits: RunLimits | None = None,
+    orders: TourOrders | None = None,
 ) -> WalkState | None:
     """Return the state after the visit of `origin`, which is `state.route[0]`.
 
     None means that the walk must pause. It resumes with `repair_walk(..., drop_head=True)`.
     """
-    # A route shorter than the member count leaves the bound of P5 as it is.
-    length = min(ROUTE_LENGTH + 4 * lookahead_depth, MAX_ROUTE_LENGTH, len(view.trainable) - 1)
-    return repair_walk(state, view, origin, policy, diff_bytes, seed, True, length, run_limits)
+    return repair_walk(state, view, origin, policy, diff_bytes, seed, True, run_limits, orders)
 
 
 def repair_walk(
@@ -39,14 +39,15 @@ def repair_walk(
     diff_bytes: int,
     seed: bytes,
     drop_head: bool,
-    min_length: int = 0,
     run_limits: RunLimits | None = None,
+    orders: TourOrders | None = None,
 ) -> WalkState | None:
     """Return `state` with a full route of trainable sites, as seen from any site `origin`.
 
     `drop_head` ends the turn of `state.route[0]` in its round. None means that no site is
     trainable, or that the next visit would start a round without a reachable majority.
-    `run_limits` are those of `region_skew.compute_run_limits`.
+    `run_limits` are those of `region_skew.compute_run_limits`. With `orders`, the route follows
+    `state.tours` instead, and depends on neither `diff_bytes`, `seed` nor `run_limits`.
     """
     if not view.trainable:
         return None
@@ -76,14 +77,17 @@ def repair_walk(
     random = Random(b"%b %d %d %d" % (seed, state.round, origin, len(route)))
     run_length = state.region_run_length
     trainable_mask = create_site_mask(view.trainable)
-    while len(route) < max(ROUTE_LENGTH, min_length):
+    while len(route) < ROUTE_LENGTH:
         source = route[-1] if route else origin
         # The baseline policies have no pending set: each of their visits is a round.
         if policy != "sweep" or last_round == 0 or not trainable_mask & ~planned:
             last_round += 1
             planned = 0
-        if policy == "sweep":
-            pending = select_candidates(state, trainable_mask & ~planned, len(route))
+        pending = trainable_mask & ~planned
+        if orders is not None:
+            turns = _iterate_turns(state, view, orders, policy, source, last_round, planned)
+            site = next(turns)
+        elif policy == "sweep":
             site = choose_sweep_site(
                 view, source, pending, run_length, run_limits or {}, diff_bytes, random
             )
@@ -96,15 +100,47 @@ def repair_walk(
 
     if route_rounds[0] > state.round and not view.has_majority:
         return None
-    waiting = route[: bisect(route_rounds, state.round)]
     return replace(
         state,
-        late_sites=tuple(item for item in state.late_sites if item.site in waiting),
         route=tuple(route),
         route_rounds=tuple(route_rounds),
         planned=planned,
         region_run_length=run_length,
     )
+
+
+def iterate_holders(
+    state: WalkState, view: NetworkView, policy: Policy, orders: TourOrders
+) -> Iterator[int]:
+    """Yield the holder and all later ones, if `view` stays. Without a tour, only the route."""
+    yield from state.route[:1]
+    yield from (site for site in state.route[1:] if site in view.trainable)
+    if state.tours and state.route and view.trainable:
+        walk_round = state.route_rounds[-1] + (policy != "sweep")
+        yield from _iterate_turns(
+            state, view, orders, policy, state.route[-1], walk_round, state.planned
+        )
+
+
+def _iterate_turns(
+    state: WalkState,
+    view: NetworkView,
+    orders: TourOrders,
+    policy: Policy,
+    source: int,
+    first_round: int,
+    planned: int,
+) -> Iterator[int]:
+    """Yield the sites after `source`, from `first_round` on, in which `planned` have a turn."""
+    trainable_mask = create_site_mask(view.trainable)
+    for walk_round in count(first_round):
+        if policy == "sweep":
+            tour, previous = get_tour(state, walk_round), source if planned else None
+            yield from orders.iterate_pending(tour, trainable_mask & ~planned, previous)
+            planned = 0
+        else:
+            random = Random(get_tour(state, walk_round).seed << 64 | walk_round)
+            yield (source := _choose_neighbor(view, source, policy, random))
 
 
 def _get_trainable_neighbors(view: NetworkView, site: int) -> list[int]:

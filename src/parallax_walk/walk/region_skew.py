@@ -95,6 +95,10 @@ def add_agreement(
     )
 
 
+def get_skewed_run_length(rate_factor: float) -> float:
+    return min(MAX_RUN_LENGTH, max(MIN_RUN_LENGTH, RUN_RATE_PRODUCT / rate_factor))
+
+
 def compute_run_limits(
     estimate: SkewEstimate,
     view: NetworkView,
@@ -110,7 +114,7 @@ def compute_run_limits(
     time of a visit.
     """
     regions, classes = tuple(view.regions), list_uplink_classes(view)
-    shortest = min(MAX_RUN_LENGTH, max(MIN_RUN_LENGTH, RUN_RATE_PRODUCT / rate_factor))
+    shortest = get_skewed_run_length(rate_factor)
     if mixing == "adaptive":
         shares = link_share, delay_share
         return {

@@ -2,32 +2,44 @@
 
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
-from typing import Annotated, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 import numpy as np
 import zstandard
 
 from parallax_walk.errors import CorruptDataError
+from parallax_walk.protocol.records import Holder
 from parallax_walk.walk.region_skew import SkewEstimate
 
 ROUTE_LENGTH = 16
-# Lookahead lengthens the route up to this.
+# Release 0.5.0 lengthened the route up to this.
 MAX_ROUTE_LENGTH = 96
+MAX_PENALTY_COUNT = 32
 MAX_SITE_COUNT = 1 << 16
 POSITION_SIZE = 8
-DIFF_SMOOTHING = 1 / 32
 
 
 _Count = Annotated[int, msgspec.Meta(ge=0)]
 _SiteIndex = Annotated[int, msgspec.Meta(ge=0, lt=MAX_SITE_COUNT)]
 
 
-class LateSite(NamedTuple):
-    """A site that has yielded its turn in the current round, and is still on the route."""
+class Tour(NamedTuple):
+    """What `tour.draw_tour` needs besides the manifest, for the rounds from `first_round` on."""
 
-    site: _SiteIndex
-    overtaken_count: _Count
+    first_round: _Count
+    seed: _Count
+    site_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_SITE_COUNT)]
+    # The mean number of consecutive turns in one region.
+    run_length: Annotated[float, msgspec.Meta(ge=1, le=MAX_SITE_COUNT)]
+
+
+class Penalty(NamedTuple):
+    """The debt of a process that has delayed the token, in the walk's time. See `penalties`."""
+
+    holder: Holder
+    paid_at_ms: _Count
+    excluded_until_ms: _Count
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,11 +58,12 @@ class WalkState:
     region_run_length: int = 0
     data_positions: bytes = b""
     skew: SkewEstimate = field(default_factory=SkewEstimate)
-    late_sites: tuple[LateSite, ...] = ()
-    # See walk/visit_times.py. Only lookahead fills it.
-    visit_times: bytes = b""
-    # A moving average of the bytes in an early update's diff, or 0 before the first.
-    mean_diff_size: int = 0
+    # The current tour, and the next if it is planned. Empty without lookahead.
+    tours: tuple[Tour, ...] = ()
+    # See walk/slowdowns.py. Sites past the end have level 0.
+    slowdown_levels: bytes = b""
+    typical_turnaround_ms: int = 0
+    penalties: tuple[Penalty, ...] = ()
     # The encoded fields that a later release has appended, which every holder passes on.
     unknown_fields: tuple[bytes, ...] = ()
 
@@ -69,9 +82,14 @@ class _EncodedState(msgspec.Struct, array_like=True):
     compressed_positions: bytes
     # Absent before release 0.4.0.
     skew: SkewEstimate = SkewEstimate()
-    late_sites: Annotated[tuple[LateSite, ...], msgspec.Meta(max_length=MAX_ROUTE_LENGTH)] = ()
-    compressed_visit_times: bytes = b""
-    mean_diff_size: _Count = 0
+    # Ignored. Release 0.5.0 had late sites, visit times and the size of a diff in these positions.
+    reserved_1: Any = None
+    reserved_2: Any = None
+    reserved_3: Any = None
+    tours: Annotated[tuple[Tour, ...], msgspec.Meta(max_length=2)] = ()
+    compressed_levels: bytes = b""
+    typical_turnaround_ms: _Count = 0
+    penalties: Annotated[tuple[Penalty, ...], msgspec.Meta(max_length=MAX_PENALTY_COUNT)] = ()
 
 
 _DECODER = msgspec.msgpack.Decoder(_EncodedState)
@@ -95,11 +113,6 @@ def add_steps(state: WalkState, site: int, step_count: int) -> WalkState:
     return replace(state, data_positions=prefix + position + suffix)
 
 
-def record_diff_size(state: WalkState, size: int) -> WalkState:
-    mean_size = state.mean_diff_size or size
-    return replace(state, mean_diff_size=round(mean_size + DIFF_SMOOTHING * (size - mean_size)))
-
-
 def encode_walk_state(state: WalkState) -> bytes:
     """Return the wire form of `state`. Not thread-safe: the zstd contexts are shared."""
     if state == WalkState():
@@ -118,15 +131,16 @@ def encode_walk_state(state: WalkState) -> bytes:
         state.region_run_length,
         _COMPRESSOR.compress(planes.tobytes()),
         state.skew,
-        state.late_sites,
-        state.visit_times and _COMPRESSOR.compress(state.visit_times),
-        state.mean_diff_size,
+        tours=state.tours,
+        compressed_levels=state.slowdown_levels and _COMPRESSOR.compress(state.slowdown_levels),
+        typical_turnaround_ms=state.typical_turnaround_ms,
+        penalties=state.penalties,
     )
     unknown_fields = map(msgspec.Raw, state.unknown_fields)
     return msgspec.msgpack.encode((*msgspec.structs.astuple(encoded), *unknown_fields))
 
 
-@lru_cache(maxsize=4)
+@lru_cache(maxsize=8)
 def decode_walk_state(data: bytes) -> WalkState:
     """Invert `encode_walk_state`. Empty `data` is the initial state."""
     if not data:
@@ -136,7 +150,7 @@ def decode_walk_state(data: bytes) -> WalkState:
         if len(encoded.round_offsets) != len(encoded.route):
             raise ValueError("route and round_offsets differ in length")
         planes = np.frombuffer(_decompress(encoded.compressed_positions, POSITION_SIZE), np.uint8)
-        times = encoded.compressed_visit_times and _decompress(encoded.compressed_visit_times, 1)
+        levels = encoded.compressed_levels and _decompress(encoded.compressed_levels, 1)
         ordered = np.frombuffer(planes.reshape(POSITION_SIZE, -1).T.tobytes(), "<u8")
     except (msgspec.DecodeError, zstandard.ZstdError, ValueError) as error:
         raise CorruptDataError(f"walk state does not decode: {error}") from error
@@ -149,9 +163,10 @@ def decode_walk_state(data: bytes) -> WalkState:
         encoded.region_run_length,
         positions.tobytes(),
         encoded.skew,
-        encoded.late_sites,
-        times,
-        encoded.mean_diff_size,
+        encoded.tours,
+        levels,
+        encoded.typical_turnaround_ms,
+        encoded.penalties,
         tuple(map(bytes, _FIELD_DECODER.decode(data)[len(encoded.__struct_fields__) :])),
     )
 

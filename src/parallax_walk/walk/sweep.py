@@ -51,7 +51,7 @@ def choose_sweep_site(
     A fractional limit is rounded at random, and a region without one has MAX_RUN_LENGTH.
     """
     candidates = pending & ~(1 << source) or pending
-    targets = _select_targets(view, source, candidates, run_length, run_limits, random)
+    targets = select_targets(view, source, candidates, run_length, run_limits, random)
     targets = _balance_uplinks(view, targets, pending, run_limits)
     site = _search_best_target(view, source, targets, pending, diff_bytes, random)
     if site is None:
@@ -60,7 +60,7 @@ def choose_sweep_site(
     return site
 
 
-def _select_targets(
+def select_targets(
     view: NetworkView,
     source: int,
     pending: int,

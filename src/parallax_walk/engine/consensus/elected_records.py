@@ -9,15 +9,17 @@ from parallax_walk.engine.visits.record_builder import (
     create_committee,
     create_next_committee,
 )
-from parallax_walk.engine.visits.region_mixing import plan_run_limits
+from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.records import Committee, Entry, Kind, Record
 from parallax_walk.protocol.state import Candidacy
+from parallax_walk.walk.penalties import MAX_UNCERTAIN_DELAY_MS, charge_delay
 from parallax_walk.walk.placement import complete_committee
-from parallax_walk.walk.policies import repair_walk
-from parallax_walk.walk.readiness import select_receiver
-from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
+from parallax_walk.walk.state import WalkState, encode_walk_state
+
+# A regeneration counts as a delay by a holder that is still running, unless it took this long.
+MIN_OUTAGE_S = 30.0
 
 
 def plan_repaired_walk(
@@ -38,20 +40,12 @@ def plan_repaired_walk(
         or parent.kind is Kind.REGENERATE
         or not context.topology.is_running(parent.next_holder)
     )
-    state = decode_walk_state(chain.entries[-1].walk_state)
-    limits = plan_run_limits(context.manifest, view, state, parent)
-    walk = repair_walk(
-        state,
-        view,
-        context.site,
-        settings.policy,
-        parent.diff_size,
-        parent.hash,
-        has_failed,
-        run_limits=limits,
-    )
-    limit = context.manifest.training.get_max_overtaken_count(parent.update_count)
-    return walk and select_receiver(walk, (), limit)
+    schedule = Schedule(context, chain.entries[-1])
+    walk, holder = schedule.walk, parent.next_holder
+    if holder and context.topology.is_running(holder) and stall_s < MIN_OUTAGE_S:
+        delay_ms = min(round(1000 * stall_s), MAX_UNCERTAIN_DELAY_MS)
+        walk = charge_delay(walk, holder, delay_ms, parent.walk_time_ms + round(1000 * stall_s))
+    return schedule.plan_walk(walk, view, has_failed)
 
 
 def plan_repaired_committee(context: Context, parent: Record) -> Committee | None:

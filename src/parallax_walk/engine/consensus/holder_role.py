@@ -14,9 +14,7 @@ from parallax_walk.engine.pacing import Pacer
 from parallax_walk.engine.reservations.client import Reservations
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.lookahead import Lookahead
-from parallax_walk.engine.visits.lost_turn import LostTurnMonitor
 from parallax_walk.engine.visits.turn import Handoff, Turn
-from parallax_walk.engine.visits.undelivered_update import UndeliveredUpdateMonitor
 from parallax_walk.engine.visits.walk_clock import WalkClock
 from parallax_walk.engine.weights.cache import CachedWeights, UnappliedDiff
 from parallax_walk.engine.weights.store import WeightStore
@@ -58,10 +56,8 @@ class HolderRole:
         self._reservations = reservations
         self._clock = WalkClock(context)
         self._pacer = Pacer(context, replica)
-        self._update_monitor = UndeliveredUpdateMonitor(context)
-        self._turn_monitor = LostTurnMonitor(context)
         self._turn: Turn | None = None
-        self._heartbeat_at = self._turn_started_at = self._batch_named_at = 0.0
+        self._heartbeat_at = self._batch_named_at = 0.0
         # The weights of saves for which a turn has already timed out.
         self._overdue_hashes: set[bytes] = set()
         self._writable_at = context.get_time()
@@ -75,8 +71,6 @@ class HolderRole:
         replica, now = self._replica, self._context.get_time()
         if self._turn is not None and not holder.has_token(replica.state):
             self._drop_token(self._turn, "superseded")
-        self._update_monitor.check_chain(replica.latest.chain, self._turn_started_at)
-        self._turn_monitor.check_chain(replica.latest.chain)
         if replica.environment.can_write:
             self._writable_at = now
         if holder.can_take_token(replica.state):
@@ -94,6 +88,7 @@ class HolderRole:
         if self._is_blocked_by_disk(turn):
             self._resign(turn, "the disk has failed")
             return
+        turn.delays.record_poll(self._reservations.is_result_waiting)
         turn.enforce_deadline()
         if turn.is_idle:
             if self._has_orphaned_diff():
@@ -105,7 +100,6 @@ class HolderRole:
                 self._resign(turn, "commits are stalled")
                 return
         if turn.failure is not None:
-            turn.record_failure(replica.anchor)
             self._resign(turn, turn.failure)
         elif handoff := turn.create_handoff(replica.latest.chain):
             self._propose_child(turn, handoff)
@@ -132,8 +126,7 @@ class HolderRole:
             self._clock.take_local_time(entry.record),
             self.poll,
         )
-        self._heartbeat_at = self._turn_started_at = turn.received_at
-        self._turn_monitor.record_turn(turn)
+        self._heartbeat_at = turn.received_at
 
     def _can_commit_soon(self) -> bool:
         settings, chain = self._context.manifest.walk, self._replica.latest.chain
@@ -214,7 +207,6 @@ class HolderRole:
         update = handoff.update
         if isinstance(update, CachedWeights):
             self._weights.add(update)
-        self._update_monitor.record_proposal(handoff.entry.record)
         self._proposer.propose(ProposeChild(handoff.entry), handoff.route, update)
         if isinstance(update, UnappliedDiff):
             record = handoff.entry.record
@@ -245,8 +237,6 @@ class HolderRole:
 
     def _resign(self, turn: Turn, cause: str) -> None:
         self._drop_token(turn, cause)
-        if cause != FENCED_MESSAGE:
-            self._turn_monitor.discard_turn()
         chain = self._replica.latest.chain
         message = Resign([entry.record.hash for entry in chain.entries])
         sites = {voter.site for voter in chain.get_voters()}

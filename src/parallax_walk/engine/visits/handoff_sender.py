@@ -14,7 +14,6 @@ from parallax_walk.engine.weights.diff_sender import UpdatePush, send_proposal
 from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.overlay.router import Branch
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Kind
 
 
 class Trees(NamedTuple):
@@ -57,8 +56,7 @@ class HandoffSender:
         if trees.without_diff:
             context.network.send_on_tree(trees.without_diff, header, [])
         self._planned_key = self._push = None
-        if proposal.chain.tail.kind is not Kind.YIELD:
-            context.network.discard_shared_tree()
+        context.network.discard_shared_tree()
 
     def _has_lookahead(self, chain: Chain) -> bool:
         return self._context.manifest.training.get_lookahead_depth(chain.tail.update_count) > 0

@@ -1,61 +1,57 @@
 """Training on an ancestor of the token while this site waits for it. See docs/lookahead.md."""
 
+import math
 from dataclasses import replace
 from functools import partial
 
 import msgspec
 
+from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.pacing import get_pace
+from parallax_walk.engine.pacing import KEEPALIVE_INTERVAL_S
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.early_update import EarlyUpdate, encode_early_update
-from parallax_walk.engine.visits.early_visit import EarlyVisit, is_in_same_line
-from parallax_walk.engine.visits.handoff_sender import HandoffSender
-from parallax_walk.engine.visits.ready_sites import ReadySites
+from parallax_walk.engine.visits.early_visit import EarlyVisit
+from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.visits.update_job import check_result
-from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import MachineFaultError, ParallaxError
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.forks import is_ancestor
 from parallax_walk.protocol.records import Ancestor, Record
 from parallax_walk.training.update import TrainedUpdate
-from parallax_walk.walk.readiness import get_overtaken_count
-from parallax_walk.walk.state import WalkState, decode_walk_state, get_data_position
+from parallax_walk.walk.bounds import get_max_delay_updates
+from parallax_walk.walk.state import get_data_position
 
-# A result is dropped this many visit deadlines after its start, so that a stalled walk does not
-# later release an update from notes that have been amended since.
+# A result is dropped once the token has stood still for this many visit deadlines, so that a
+# stalled walk does not later release an update from notes that have been amended since.
 LIFETIME_DEADLINE_COUNT = 3
-# The duration of a visit with its loading and rounding, divided by that of its passes.
-TYPICAL_VISIT_FACTOR = 1.1
+# Time for a trainer to sample and tokenize notes, draw noise and warm up.
+PREPARATION_LEAD_S = 3.0
 
 
 class Lookahead:
     """Has at most one early visit, and gives it to at most one turn."""
 
     def __init__(
-        self,
-        context: Context,
-        replica: ReplicaView,
-        weights: WeightStore,
-        publisher: Publisher,
-        sender: HandoffSender,
+        self, context: Context, replica: ReplicaView, weights: WeightStore, publisher: Publisher
     ) -> None:
         self._context = context
         self._replica = replica
         self._weights = weights
         self._publisher = publisher
-        self._sender = sender
-        self.ready_sites = ReadySites(context)
         self._visit: EarlyVisit | None = None
-        # The visit whose record is not known to be committed, and the parent of that record.
+        # The visit whose record is not known to be committed, and that record.
         self._proposed: tuple[EarlyVisit, Record] | None = None
-        # The candidates for an ancestor, by the hash of their weights.
-        self._recent_records: dict[bytes, Record] = {}
+        self._schedule: Schedule | None = None
         # A private visit spends budget, so a walk that makes no progress gets only one.
         self._started_at_step: int | None = None
-        self._last_visit_s = 0.0
+        # Since when the site has been able to start its next visit, and so to wait for weights.
+        self.idle_since = math.inf
+        # The passes since this site's last turn that ended otherwise.
+        self.pass_count = 0
 
     @property
     def has_result(self) -> bool:
@@ -63,49 +59,52 @@ class Lookahead:
 
     def poll(self) -> None:
         context, chain = self._context, self._replica.latest.chain
-        if self._visit is None and not context.manifest.training.lookahead_depth:
+        if self._visit is None and not self._has_lookahead(chain.tail):
+            self._proposed, self.idle_since = None, math.inf
             return
-        walk = decode_walk_state(chain.entries[-1].walk_state)
-        self._drop_unusable_visit(chain, walk)
-        if self.has_result:
-            self.ready_sites.announce_result(walk)
-        elif context.site not in walk.route:
-            self._recent_records.clear()
+        if chain.tail.next_holder == context.holder:
+            return
+        schedule = self._get_schedule(chain)
+        self._drop_unusable_visit(chain, schedule, is_holder=False)
+        if self._visit is None and self._may_start_visit(chain.tail):
+            self._start_visit(chain, schedule)
         elif self._visit is None:
-            self._remember_records(chain)
-            distance = walk.route.index(context.site)
-            max_distance = get_pace(context, chain.entries[-1]).limit_depth(distance)
-            if 0 < distance <= max_distance and self._may_start_visit(chain.tail):
-                self._start_visit(chain.tail, walk, distance)
+            self.idle_since = math.inf
 
-    def require_visit(self, chain: Chain, walk: WalkState) -> EarlyVisit | None:
+    def require_visit(self, chain: Chain) -> EarlyVisit | None:
         """Return the holder's visit, which starts now if need be, or None if it cannot."""
-        self._drop_unusable_visit(chain, walk)
+        schedule = self._get_schedule(chain)
+        self._drop_unusable_visit(chain, schedule, is_holder=True)
         if self._visit is None and self._context.host.trainer.is_ready():
-            self._remember_records(chain)
-            self._start_visit(chain.tail, walk, 0)
+            self._start_visit(chain, schedule)
+            self._drop_unusable_visit(chain, schedule, is_holder=True)
         return self._visit
 
-    def release_visit(self) -> None:
-        """Call this when a turn has taken the result."""
-        visit = self._visit
+    def record_pass(self, record: Record) -> None:
+        self.pass_count += 1
+        if self._visit is not None:
+            self._visit.pass_count += 1
+            self._visit.due_step = self._get_due_step(record)
+
+    def release_visit(self, record: Record | None = None) -> None:
+        """Call this when a turn has taken the result, with the record of its update."""
+        visit, self.pass_count = self._visit, 0
         # A result that is discarded twice may be the cause of it.
-        if visit is not None and isinstance(visit.result, EarlyUpdate) and not visit.was_proposed:
+        if visit is not None and record is not None and not visit.was_proposed:
             visit.was_proposed = True
-            self._proposed = visit, self._replica.latest.chain.tail
+            self._proposed = visit, record
         self._set_visit(None)
 
-    def estimate_remaining_s(self, visit: EarlyVisit) -> float:
-        """Assume that `visit` takes as long as this site's previous one, or as a typical one."""
-        typical_s = TYPICAL_VISIT_FACTOR * self._replica.latest.chain.tail.typical_visit_ms / 1000
-        return visit.started_at + (self._last_visit_s or typical_s) - self._context.get_time()
+    def _has_lookahead(self, tail: Record) -> bool:
+        return self._context.manifest.training.get_lookahead_depth(tail.update_count) > 0
 
-    def _remember_records(self, chain: Chain) -> None:
-        records = self._recent_records
-        records.update((entry.record.weights_hash, entry.record) for entry in chain.entries)
-        max_age = self._context.manifest.training.get_max_age(chain.tail.update_count)
-        while len(records) > max_age + len(chain.entries):
-            del records[next(iter(records))]
+    def _get_schedule(self, chain: Chain) -> Schedule:
+        if self._schedule is None or not self._schedule.is_current(chain.tail):
+            self._schedule = Schedule(self._context, chain.entries[-1])
+        return self._schedule
+
+    def _get_due_step(self, tail: Record) -> int:
+        return tail.step + get_max_delay_updates(len(self._context.manifest.sites))
 
     def _may_start_visit(self, tail: Record) -> bool:
         context = self._context
@@ -122,29 +121,30 @@ class Lookahead:
             and self._publisher.get_pending_rollback(tail) is None
         )
 
-    def _start_visit(self, tail: Record, walk: WalkState, distance: int) -> None:
-        """Start on the newest weights at hand, unless waiting gives an age within the depth."""
-        context, manifest = self._context, self._context.manifest
-        depth = manifest.training.get_lookahead_depth(tail.update_count)
-        policy = FollowerPolicy(context, self._replica.latest.chain)
-        start_age = policy.get_start_index(context.site)
-        if distance > start_age or (record := self._find_ancestor(tail)) is None:
+    def _start_visit(self, chain: Chain, schedule: Schedule) -> None:
+        """Start as soon as the weights for this site's next turn have arrived."""
+        context, manifest, tail = self._context, self._context.manifest, chain.tail
+        distance = schedule.get_distance(context.site)
+        if distance is None or (distance and not schedule.depth):
+            self.idle_since = math.inf
             return
-        # Each site before this one adds at most one update.
-        max_age = tail.step - record.step + distance
-        # The weights of a late site, or of one on a slow link, may never catch up with the token.
-        can_wait = not get_overtaken_count(walk, context.site) and policy.can_follow(context.site)
-        if can_wait and max_age > start_age:
+        now, position = context.get_time(), get_data_position(schedule.walk, context.site)
+        lead_count = distance - schedule.get_start_distance(context.site)
+        if lead_count * schedule.interval_s <= PREPARATION_LEAD_S or lead_count <= 1:
+            self.idle_since = min(self.idle_since, now)
+            context.host.trainer.prepare_visit(manifest, position)
+        if (start := self._find_start_weights(chain, schedule, distance)) is None:
             return
-        if distance == 0 and not get_overtaken_count(walk, context.site):
-            # A holder that yields lets the late sites go first.
-            max_age += min(depth, len(walk.late_sites))
-        if max_age > manifest.training.get_max_start_age(tail.update_count):
+        record, weights = start
+        # Each turn before this site's adds at most one update.
+        max_age = max(0, tail.step - record.step + distance)
+        origin_at, due_step = min(self.idle_since, now), self._get_due_step(record) + max_age
+        visit = EarlyVisit(
+            record, max_age, manifest.training, position, now, origin_at, due_step, (tail.slot, now)
+        )
+        is_holder = tail.next_holder == context.holder
+        if max_age > schedule.max_start_age or visit.is_discarded(tail, is_holder):
             return
-        entry = self._weights.get(record.weights_hash)
-        assert entry is not None
-        position, now = get_data_position(walk, context.site), context.get_time()
-        visit = EarlyVisit(record, max_age, manifest.serial, position, now)
         self._started_at_step = tail.step
         self._set_visit(visit)
         # `start_visit` resets `has_removed_notes`, which then no longer covers an earlier result.
@@ -152,26 +152,20 @@ class Lookahead:
         step = record.update_count + max_age
         context.host.trainer.start_visit(
             manifest,
-            entry.weights,
+            weights,
             step,
             position,
             lambda result: self._finish_visit(visit, check_result(manifest, step, max_age, result)),
             age=max_age,
         )
         context.log_event(events.EarlyVisitStarted(step=record.step, max_age=max_age))
-        # The paths that this finds are cached, so the turn need not search for them.
-        self._sender.plan_handoff(walk.route[distance + 1 :])
 
-    def _find_ancestor(self, tail: Record) -> Record | None:
-        """Return the newest ancestor of `tail`, itself included, whose weights are in memory."""
-        records = (
-            record
-            for record in self._recent_records.values()
-            if is_in_same_line(record, tail)
-            and record.rollback_serial == tail.rollback_serial
-            and self._weights.get(record.weights_hash)
-        )
-        return max(records, key=lambda record: record.slot, default=None)
+    def _find_start_weights(
+        self, chain: Chain, schedule: Schedule, distance: int
+    ) -> tuple[Record, Weights] | None:
+        entry = self._weights.get(chain.tail.weights_hash)
+        is_due = distance <= schedule.get_start_distance(self._context.site)
+        return (chain.tail, entry.weights) if entry and is_due else None
 
     def _finish_visit(self, visit: EarlyVisit, result: TrainedUpdate | ParallaxError) -> None:
         if isinstance(result, MachineFaultError):
@@ -180,7 +174,6 @@ class Lookahead:
         if isinstance(result, ParallaxError):
             self._store_result(visit, result)
             return
-        self._last_visit_s = self._context.get_time() - visit.started_at
         ancestor = Ancestor(visit.ancestor.step, visit.ancestor.weights_hash, visit.max_age)
         # The deltas are in memory that the trainer reuses.
         update = replace(result.update, deltas=result.update.deltas.copy())
@@ -191,44 +184,43 @@ class Lookahead:
         )
 
     def _store_result(self, visit: EarlyVisit, result: EarlyUpdate | ParallaxError) -> None:
-        visit.result = result
+        visit.result, visit.ready_at = result, self._context.get_time()
         self._context.request_poll()
 
-    def _restore_proposed_visit(self, chain: Chain, walk: WalkState) -> None:
+    def _restore_proposed_visit(self, chain: Chain, schedule: Schedule) -> None:
         """Use a result again if an election has discarded its record, since it is paid for."""
         if self._proposed is None:
             return
-        (visit, parent), site = self._proposed, self._context.site
-        visit.observe_chain(chain)
-        committed_walk = decode_walk_state(chain.entries[0].walk_state)
-        if get_data_position(committed_walk, site) != visit.data_position:
+        (visit, record), site, tail = self._proposed, self._context.site, chain.tail
+        if is_ancestor(record, chain.anchor):
             self._proposed = None
-        elif get_data_position(walk, site) == visit.data_position and not is_in_same_line(
-            parent, chain.tail
-        ):
+        elif tail.epoch > record.epoch and not is_ancestor(record, tail):
             self._proposed = None
-            self._set_visit(visit)
+            if get_data_position(schedule.walk, site) == visit.data_position:
+                self._set_visit(visit)
 
-    def _drop_unusable_visit(self, chain: Chain, walk: WalkState) -> None:
-        self._restore_proposed_visit(chain, walk)
+    def _drop_unusable_visit(self, chain: Chain, schedule: Schedule, is_holder: bool) -> None:
+        self._restore_proposed_visit(chain, schedule)
         context, visit, tail = self._context, self._visit, chain.tail
         if visit is None:
             return
-        visit.observe_chain(chain)
+        now = context.get_time()
         lifetime_s = LIFETIME_DEADLINE_COUNT * context.manifest.walk.visit_deadline_s
-        if visit.is_discarded(tail):
+        is_paced = schedule.pace.interval_s > 0
+        is_expired = now > visit.progress[1] + max(lifetime_s, 2 * KEEPALIVE_INTERVAL_S * is_paced)
+        if visit.progress[0] != tail.slot:
+            visit.progress = tail.slot, now
+        if visit.is_discarded(tail, is_holder):
             cause = "the ancestor was discarded"
-        elif visit.is_too_old(tail, get_overtaken_count(walk, context.site)):
-            cause = "the ancestor is too old"
-        elif visit.data_position != get_data_position(walk, context.site):
+        elif visit.data_position != get_data_position(schedule.walk, context.site):
             cause = "the data position changed"
-        elif visit.manifest_serial != context.manifest.serial:
-            cause = "the manifest changed"
+        elif visit.settings != context.manifest.training:
+            cause = "the training settings changed"
         elif context.visit_backoff.is_excluded_for_fault:
             cause = "the machine is faulty"
         elif context.host.trainer.has_removed_notes():
             cause = "notes were removed"
-        elif context.get_time() > visit.started_at + lifetime_s:
+        elif is_expired or tail.step > visit.due_step:
             cause, self._started_at_step = "the token did not arrive", tail.step
         else:
             return
@@ -237,3 +229,4 @@ class Lookahead:
 
     def _set_visit(self, visit: EarlyVisit | None) -> None:
         self._visit, self._context.has_early_visit = visit, visit is not None
+        self.idle_since = math.inf

@@ -25,15 +25,9 @@ from parallax_walk.protocol.records import (
 )
 from parallax_walk.protocol.reservation_table import select_batch_id
 from parallax_walk.protocol.versions import Version
-from parallax_walk.walk.mean_age import sum_excess_age
 from parallax_walk.walk.placement import SPREAD_REBALANCE_SLOTS, choose_next_acceptors
-from parallax_walk.walk.state import (
-    WalkState,
-    decode_walk_state,
-    encode_walk_state,
-    record_diff_size,
-)
-from parallax_walk.walk.visit_times import record_visit_time
+from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
+from parallax_walk.walk.view import UNSTABLE_DELAY_S
 
 LOSS_SMOOTHING = 0.02
 # The estimate of a typical visit follows short visits quickly and long ones slowly.
@@ -66,13 +60,12 @@ class RecordBuilder:
         if rollback is not None:
             changes |= {"rollback_serial": rollback.serial, "recent_loss": None}
         walk_time_ms = self._get_walk_time_ms(parent)
-        walk_time_ms += round(1000 * context.network.get_cost_s(receiver, 0))
+        # The cost of a path includes penalties for unstable links, which are no time.
+        walk_time_ms += round(1000 * (context.network.get_cost_s(receiver, 0) % UNSTABLE_DELAY_S))
         if visit is not None:
             interval_ms = walk_time_ms - parent.walk_time_ms
             changes["typical_interval_ms"] = _estimate_interval_ms(parent, interval_ms)
             changes["version_hashes"] = self.version_hashes
-            depth = context.manifest.training.get_lookahead_depth(parent.update_count)
-            changes["excess_age"] = sum_excess_age(parent, visit, depth)
         current = parent.create_version(walk_time_ms)
         if update is not None and kind is Kind.MEMBERSHIP:
             current = replace(current, weights_hash=update.weights_hash)
@@ -80,9 +73,6 @@ class RecordBuilder:
         elif update is not None and update.diff is not None:
             current = replace(current, step=parent.step + 1, weights_hash=update.weights_hash)
             changes["diff_size"] = len(update.diff)
-            if visit is not None and visit.ancestor is not None:
-                walk = record_visit_time(walk, context.site, visit.train_s)
-                walk = record_diff_size(walk, len(update.diff))
         if kind is Kind.ROLLBACK:
             changes |= self._publisher.choose_rollback_versions(parent, current)._asdict()
         else:

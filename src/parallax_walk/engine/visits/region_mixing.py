@@ -13,31 +13,62 @@ from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.training.privacy.step_size import get_schedule_factor
 from parallax_walk.walk.region_skew import (
+    MAX_RUN_LENGTH,
     RunLimits,
     add_agreement,
     compute_run_limits,
+    get_skewed_run_length,
     list_uplink_classes,
 )
 from parallax_walk.walk.state import WalkState
 from parallax_walk.walk.sweep import estimate_link_cost_s
+from parallax_walk.walk.tour import estimate_link_delays_s
 from parallax_walk.walk.view import NetworkView
+
+# Longer runs hardly shorten the mean handoff. See journal/tour.md.
+MAX_TOUR_RUN_LENGTH = 32
+# The share of the time between updates that a handoff may take on a tour.
+MAX_HANDOFF_SHARE = 0.7
 
 
 def plan_run_limits(
     manifest: Manifest, view: NetworkView, state: WalkState, parent: Record
 ) -> RunLimits:
     """Return the limits for the visit that a child of `parent` appends to the route of `state`."""
-    training, step = manifest.training, parent.update_count + len(state.route)
-    if training.privacy.enabled:
-        rate_factor = get_schedule_factor(training, manifest.model.parameter_count, step)
-    else:
-        rate_factor = training.get_schedule_factor(step)
-    interval_s = max(1, parent.typical_visit_ms) / 1000 / (1 + training.get_lookahead_depth(step))
+    rate_factor = _get_rate_factor(manifest, parent.update_count + len(state.route))
+    interval_s = max(1, parent.typical_visit_ms) / 1000
     link_share = estimate_link_cost_s(view, parent.diff_size) / interval_s
     delay_share = estimate_link_cost_s(view, 0) / (parent.typical_visit_ms / 1000 or math.inf)
     return compute_run_limits(
         state.skew, view, manifest.walk.region_mixing, rate_factor, link_share, delay_share
     )
+
+
+def plan_tour_run_length(
+    manifest: Manifest, view: NetworkView, parent: Record, depth: int, interval_s: float
+) -> float:
+    """Return the run length for differing regions, or the shortest with which the token keeps up.
+
+    No holder sees the previous update under lookahead, so `adaptive` takes the regions to differ.
+    `interval_s` is the expected time between updates, or 0 if it is unknown.
+    """
+    mixing, factor = manifest.walk.region_mixing, _get_rate_factor(manifest, parent.update_count)
+    if mixing == "alternate":
+        return 1.0
+    run_length = MAX_RUN_LENGTH if mixing == "local" else get_skewed_run_length(factor)
+    if not interval_s:
+        return run_length
+    inner_s, outer_s = estimate_link_delays_s(view)
+    free_s = max(MAX_HANDOFF_SHARE * interval_s - inner_s, 1e-6)
+    # The visits that run at once still cover every region.
+    max_length = min((depth + 1) / len(set(view.regions)), MAX_TOUR_RUN_LENGTH)
+    return max(run_length, min(outer_s / free_s, max_length))
+
+
+def _get_rate_factor(manifest: Manifest, step: int) -> float:
+    if manifest.training.privacy.enabled:
+        return get_schedule_factor(manifest.training, manifest.model.parameter_count, step)
+    return manifest.training.get_schedule_factor(step)
 
 
 class AgreementMeter:

@@ -1,4 +1,4 @@
-"""What the holder does with one token: train a visit, carry out an order, skip or yield."""
+"""What the holder does with one token: train a visit, carry out an order, skip or pass."""
 
 import dataclasses
 import math
@@ -9,39 +9,41 @@ from functools import partial
 from msgspec.structs import replace
 
 from parallax_walk.adapter.codec import encode_weights
-from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine import events, pacing, timeouts
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.routing.network import CONTROL_SIZE
 from parallax_walk.engine.versions.publisher import Publisher
+from parallax_walk.engine.visits.delays import DelayMeter
 from parallax_walk.engine.visits.early_update import EarlyUpdate
+from parallax_walk.engine.visits.early_visit import EarlyVisit
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.visits.lookahead import Lookahead
+from parallax_walk.engine.visits.pass_time import get_pass_time
 from parallax_walk.engine.visits.record_builder import RecordBuilder
-from parallax_walk.engine.visits.region_mixing import AgreementMeter, plan_run_limits
+from parallax_walk.engine.visits.region_mixing import AgreementMeter
+from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.visits.update_job import UpdateJob, check_result
 from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
-from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import MachineFaultError, ParallaxError, WorkerError
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Entry, Kind, Record, Visit
+from parallax_walk.protocol.records import Entry, Kind, Visit
 from parallax_walk.training.update import TrainedUpdate
-from parallax_walk.walk.policies import advance_walk
-from parallax_walk.walk.readiness import get_overtaken_count, select_receiver, yield_turn
-from parallax_walk.walk.state import WalkState, add_steps, decode_walk_state, get_data_position
+from parallax_walk.walk.penalties import remove_paid_penalties
+from parallax_walk.walk.slowdowns import record_missed_turn, record_turnaround
+from parallax_walk.walk.state import WalkState, add_steps, get_data_position
 from parallax_walk.walk.view import NetworkView
 
 # Planning the handoff takes CPU time, so it waits until the trainer has its request.
 PLANNING_DELAY_S = 0.002
-# A yield costs a handoff and a detour later, so a holder waits for a result that is due within the
-# first time. It waits for the second beyond the expected end of its visit.
-YIELD_COST_S, OVERDUE_TIMEOUT_S = 0.15, 0.05
-VERSION_DELAY_MS = 3000
+# A timer may fire this much before its time.
+TIMER_MARGIN_S = 0.001
+# A visit that holds the token ends this long after its deadline, plus its wait for witnesses.
+# That is just after the trainer would have killed its worker.
+HELD_VISIT_MARGIN_S = 2.5
 MISSING_WEIGHTS_MESSAGE = "the weights did not arrive"
-OVERDUE_MESSAGE = "the visit gave no result long after walk.visit_deadline_s"
+OVERDUE_MESSAGE = "the visit gave no result by walk.visit_deadline_s"
 
 
 @dataclass(slots=True)
@@ -52,8 +54,8 @@ class Outcome:
     update: ChildWeights | None = None
     visit: Visit | None = None
     rollback: Rollback | None = None
-    # The order after a yield.
-    walk: WalkState | None = None
+    # The turnaround of an update, or as much of it as has elapsed. See walk/slowdowns.py.
+    turnaround_s: float | None = None
 
 
 @dataclass(slots=True)
@@ -91,8 +93,10 @@ class Turn:
         self._builder = RecordBuilder(context, publisher, parent_time)
         self._on_outcome = on_outcome
         self.parent = entry.record
-        self.walk = decode_walk_state(entry.walk_state)
-        self.received_at = context.get_time()
+        self._schedule = Schedule(context, entry)
+        self.walk = self._schedule.walk
+        self._parent_time, self.received_at = parent_time, context.get_time()
+        self.delays = DelayMeter(context, self._schedule, self.received_at - parent_time)
         # A record that ends the turn names this manifest, and its receivers may have no newer one.
         self._members = context.topology.static_view.members
         # Set when the turn cannot produce a child, so that the holder must resign.
@@ -102,7 +106,9 @@ class Turn:
         self._meter = AgreementMeter(context, self.parent, weights)
         self._job: UpdateJob | None = None
         self._job_started_at = self._version_available_at = self.received_at
-        self._is_poll_scheduled = self._has_version_timed_out = False
+        self._has_version_timed_out = False
+        # When the turn began to need its early visit, and when it will pass without one.
+        self._needed_at = self._poll_at = math.inf
         self._planned_view: NetworkView | None = None
         self._planned_walk: WalkState | None = None
 
@@ -132,29 +138,24 @@ class Turn:
             self._outcome = Outcome(Kind.SKIP)
         elif self._pacer.compute_wait_s(chain, held_s) > 0:
             self._choose_idle_work(chain, pacing.is_keepalive_due(parent, held_s))
-        elif self._get_depth():
+        elif self._schedule.has_lookahead:
             self._poll_early_visit(chain)
-        elif base := self._get_parent_weights():
-            self._start_visit(base)
+        else:
+            self.delays.record_wait(chain.anchor.weights_hash == parent.weights_hash)
+            if base := self._get_parent_weights():
+                self._start_visit(base)
 
     def enforce_deadline(self) -> None:
         """Fail a visit whose trainer neither finishes it nor reports its deadline.
 
         A hung disk ends the visit at once, because a private result waits for the budget files.
         """
+        margin_s = HELD_VISIT_MARGIN_S + min(self.delays.excused_s, timeouts.VISIT_MARGIN_S)
         if self._job is not None and self._context.disk.is_hung:
             self.skip_visit()
-        elif self._job is not None and self._is_overdue(self._job_started_at):
+        elif self._job is not None and self._is_overdue(self._job_started_at, margin_s):
             self._cancel_job()
-            self._fail_visit(WorkerError(OVERDUE_MESSAGE))
-
-    def record_failure(self, anchor: Record) -> None:
-        """Missing weights count as a failed visit if a quorum of acceptors has received them."""
-        if (
-            self.failure == MISSING_WEIGHTS_MESSAGE
-            and anchor.weights_hash == self.parent.weights_hash
-        ):
-            self._fail_visit(ParallaxError(self.failure))
+            self._finish_job(None, WorkerError(OVERDUE_MESSAGE))
 
     def skip_visit(self) -> None:
         """Abandon a running visit."""
@@ -172,18 +173,24 @@ class Turn:
         if outcome is None:
             return None
         # The holder keeps its turn after an order.
-        ends_turn = outcome.kind in (Kind.SKIP, Kind.UPDATE)
-        walk = self._plan_walk() if ends_turn else outcome.walk or self.walk
+        ends_turn = outcome.kind in (Kind.SKIP, Kind.PASS, Kind.UPDATE)
+        walk = self._plan_walk() if ends_turn else self.walk
         if walk is None or (outcome.kind is Kind.SKIP and walk.route[0] == context.site):
-            if outcome.kind is Kind.SKIP:
+            if outcome.kind is Kind.SKIP or (outcome.kind is Kind.PASS and walk is None):
                 self._outcome, self._is_working = None, False
             return None
         if outcome.visit is not None:
             walk = add_steps(walk, context.site, outcome.visit.step_count)
             walk = self._meter.record_agreement(walk)
+        if ends_turn:
+            walk = self._record_times(walk, outcome)
         entry = self._builder.create_entry(
             chain, outcome.kind, walk, outcome.update, outcome.visit, outcome.rollback
         )
+        if outcome.kind is Kind.PASS:
+            self._lookahead.record_pass(entry.record)
+        elif outcome.visit is not None and outcome.visit.ancestor is not None:
+            self._lookahead.release_visit(entry.record)
         return Handoff(entry, walk.route, outcome.update)
 
     def _choose_idle_work(self, chain: Chain, is_record_due: bool = False) -> None:
@@ -196,13 +203,20 @@ class Turn:
         elif is_record_due or self._builder.has_pending_change(chain):
             self._outcome = Outcome(Kind.MEMBERSHIP)
 
-    def _is_overdue(self, started_at: float) -> bool:
-        context = self._context
-        timeout_s = context.manifest.walk.visit_deadline_s + timeouts.VISIT_MARGIN_S
-        return context.get_time() - started_at > timeout_s + self._weights.get_stall_timeout_s()
+    def _record_times(self, walk: WalkState, outcome: Outcome) -> WalkState:
+        site, parent = self._context.site, self.parent
+        now_ms = parent.walk_time_ms + round(1000 * (self._context.get_time() - self._parent_time))
+        walk = self.delays.charge_delays(remove_paid_penalties(walk, now_ms), now_ms)
+        if outcome.turnaround_s is None:
+            return walk
+        turnaround_ms = math.ceil(1000 * outcome.turnaround_s)
+        if outcome.kind is Kind.UPDATE:
+            return record_turnaround(walk, site, turnaround_ms, parent.update_count)
+        return record_missed_turn(walk, site, turnaround_ms)
 
-    def _get_depth(self) -> int:
-        return self._context.manifest.training.get_lookahead_depth(self.parent.update_count)
+    def _is_overdue(self, started_at: float, margin_s: float) -> bool:
+        context = self._context
+        return context.get_time() - started_at > context.manifest.walk.visit_deadline_s + margin_s
 
     def _get_parent_weights(self) -> CachedWeights | None:
         """Return the weights once the follower has obtained them. Fail if they stop coming."""
@@ -236,34 +250,47 @@ class Turn:
         self._log_visit()
 
     def _poll_early_visit(self, chain: Chain) -> None:
-        """Apply the result of this site's early visit, or yield while there is none."""
-        lookahead = self._lookahead
-        visit = lookahead.require_visit(chain, self.walk)
+        """Append the result of this site's early visit, wait briefly for it, or pass."""
+        lookahead, now = self._lookahead, self._context.get_time()
+        visit, self._needed_at = lookahead.require_visit(chain), min(self._needed_at, now)
         if visit is None:
-            self._get_parent_weights()
-            self._yield_if_late(math.inf)
+            self._wait_or_pass(min(lookahead.idle_since, self._needed_at), is_started=False)
             return
+        visit.record_turn(self.parent, self._parent_time)
         if not self._is_visit_logged:
             self._log_visit()
-        if visit.result is None and self._is_overdue(visit.started_at):
-            visit.result = WorkerError(OVERDUE_MESSAGE)
-        if visit.result is None:
-            self._meter.start_decoding()
-            self._yield_if_late(lookahead.estimate_remaining_s(visit))
-        elif isinstance(visit.result, ParallaxError):
+        if visit.result is None and self._is_overdue(visit.started_at, timeouts.VISIT_MARGIN_S):
+            visit.result, visit.ready_at = WorkerError(OVERDUE_MESSAGE), now
+        if isinstance(visit.result, ParallaxError):
             lookahead.release_visit()
-            self._fail_visit(visit.result)
+            self._fail_visit(visit.result, visit.ready_at - visit.origin_at)
+        elif visit.result is not None and visit.ready_at <= now:
+            self._use_early_update(visit, visit.result)
         else:
-            self._use_early_update(chain, visit.result)
+            self._wait_or_pass(visit.origin_at, is_started=True)
 
-    def _use_early_update(self, chain: Chain, early: EarlyUpdate) -> None:
+    def _wait_or_pass(self, origin_at: float, is_started: bool) -> None:
+        context, schedule, now = self._context, self._schedule, self._context.get_time()
+        if schedule.turnaround_s:
+            count = self._lookahead.pass_count
+            pass_at = get_pass_time(
+                schedule, context.site, self._needed_at, origin_at, is_started, count
+            )
+        else:
+            # The first update of a walk shows what is typical.
+            pass_at = self._needed_at + context.manifest.walk.visit_deadline_s
+        if now >= pass_at and context.topology.get_view().trainable - {context.site}:
+            self._outcome = Outcome(Kind.PASS, turnaround_s=is_started * (now - origin_at))
+        elif now < pass_at != self._poll_at:
+            self._poll_at = pass_at
+            context.host.clock.call_later(pass_at - now + TIMER_MARGIN_S, context.request_poll)
+
+    def _use_early_update(self, visit: EarlyVisit, early: EarlyUpdate) -> None:
         """Only a version and a change of the grid wait for the parent's weights."""
         context, parent = self._context, self.parent
         if context.manifest.training.privacy.enabled:
             early = early.refine_grid(parent)
-        # A site on a slow link leaves a version to the next, unless many have done so.
-        can_follow = FollowerPolicy(context, chain).can_follow(context.site)
-        is_version = self._builder.is_version_due(parent, 0 if can_follow else VERSION_DELAY_MS)
+        is_version = self._builder.is_version_due(parent, 0)
         child: ChildWeights | None
         if is_version or (child := early.attach_to_record(parent)) is None:
             if (base := self._get_parent_weights()) is None:
@@ -278,30 +305,15 @@ class Turn:
             if is_version:
                 self._builder.version_hashes = version.weights_hash, child.weights_hash
                 child = version
-        self._lookahead.release_visit()
         assert early.visit.ancestor is not None
-        count = get_overtaken_count(self.walk, context.site)
-        visit = replace(early.visit, ancestor=replace(early.visit.ancestor, overtaken_count=count))
-        self._finish_visit(early.update, visit, child)
-
-    def _yield_if_late(self, remaining_s: float) -> None:
-        context = self._context
-        ready = self._lookahead.ready_sites.list_ready(self.walk)
-        limit = context.manifest.training.get_max_overtaken_count(self.parent.update_count)
-        walk = yield_turn(self.walk, ready, limit)
-        if walk is None or walk.route[0] not in context.topology.get_view().trainable:
-            return
-        if not -OVERDUE_TIMEOUT_S < remaining_s < YIELD_COST_S:
-            self._outcome = Outcome(Kind.YIELD, walk=walk)
-        elif not self._is_poll_scheduled:
-            self._is_poll_scheduled = True
-            context.host.clock.call_later(
-                remaining_s + 1.1 * OVERDUE_TIMEOUT_S, context.request_poll
-            )
+        count = max(0, parent.step - visit.ancestor.step - visit.max_age)
+        ancestor = replace(early.visit.ancestor, overtaken_count=count, pass_count=visit.pass_count)
+        details = replace(early.visit, ancestor=ancestor)
+        self._finish_visit(details, child, visit.ready_at - visit.origin_at)
 
     def _create_job(self, base: CachedWeights) -> UpdateJob:
         self._is_working, self._job_started_at = True, self._context.get_time()
-        self._job = UpdateJob(self._sender, base.weights, self._plan_route, self._finish_job)
+        self._job = UpdateJob(self._sender, base.weights, self._plan_route, self._report_job)
         return self._job
 
     def _cancel_job(self) -> None:
@@ -312,34 +324,37 @@ class Turn:
     def _finish_job(
         self, trained: TrainedUpdate | None, result: CachedWeights | ParallaxError
     ) -> None:
-        self._job = None
+        self._job, duration_s = None, self._context.get_time() - self._job_started_at
         if isinstance(result, ParallaxError):
+            self.delays.record_visit(duration_s, 0)
             self._fail_visit(result)
         else:
             assert trained is not None
-            self._finish_visit(trained.update, trained.visit, result)
+            self.delays.record_visit(duration_s, trained.visit.train_s)
+            self._meter.measure_update(trained.update)
+            self._finish_visit(trained.visit, result, duration_s)
+
+    def _report_job(
+        self, trained: TrainedUpdate | None, result: CachedWeights | ParallaxError
+    ) -> None:
+        self._finish_job(trained, result)
         self._on_outcome()
 
-    def _finish_visit(self, update: Update, visit: Visit, child: ChildWeights) -> None:
-        self._meter.measure_update(update)
-        self._context.visit_backoff.record_success(self.received_at)
-        self._context.suspensions.record_turn()
-        self._outcome = Outcome(Kind.UPDATE, child, visit)
+    def _finish_visit(self, visit: Visit, child: ChildWeights, turnaround_s: float) -> None:
+        self._context.visit_backoff.record_success()
+        self._outcome = Outcome(Kind.UPDATE, child, visit, turnaround_s=turnaround_s)
 
-    def _fail_visit(self, error: ParallaxError) -> None:
+    def _fail_visit(self, error: ParallaxError, elapsed_s: float | None = None) -> None:
         context = self._context
         context.log_event(events.VisitFailed(slot=self.parent.slot + 1, cause=str(error)))
-        context.visit_backoff.record_failure(context.get_time() - self.received_at)
         if isinstance(error, MachineFaultError):
             context.visit_backoff.record_fault(str(error))
-        context.suspensions.record_turn()
-        self._outcome = Outcome(Kind.SKIP)
+        self._outcome = Outcome(Kind.SKIP, turnaround_s=elapsed_s or None)
 
     def _log_visit(self) -> None:
         context, self._is_visit_logged = self._context, True
         trainable = context.topology.get_view().trainable
-        late = dict(self.walk.late_sites)
-        upcoming = (site for site in self.walk.route[1:] if site in trainable and site not in late)
+        upcoming = (site for site in self.walk.route[1:] if site in trainable)
         context.log_event(
             events.VisitStarted(
                 slot=self.parent.slot + 1,
@@ -406,7 +421,7 @@ class Turn:
 
     def _plan_walk(self) -> WalkState | None:
         """Return the walk after this turn. It is planned once for each view of the network."""
-        context, parent = self._context, self.parent
+        context = self._context
         view = context.topology.get_view()
         if self._planned_view is not view:
             self._planned_view = view
@@ -415,15 +430,5 @@ class Turn:
             is_only_trainer = view.trainable == {context.site}
             if not view.trainable or (is_only_trainer and self._has_version_timed_out):
                 view = dataclasses.replace(view, trainable=self._choose_idle_holder(view))
-            policy, depth = context.manifest.walk.policy, self._get_depth()
-            limits = plan_run_limits(context.manifest, view, self.walk, parent)
-            # With lookahead, no handoff waits for a diff.
-            size = CONTROL_SIZE if depth else parent.diff_size
-            walk = advance_walk(
-                self.walk, view, context.site, policy, size, parent.hash, depth, limits
-            )
-            if walk is not None and walk.late_sites:
-                limit = context.manifest.training.get_max_overtaken_count(parent.update_count)
-                walk = select_receiver(walk, self._lookahead.ready_sites.list_ready(walk), limit)
-            self._planned_walk = walk
+            self._planned_walk = self._schedule.plan_walk(self.walk, view, ends_turn=True)
         return self._planned_walk

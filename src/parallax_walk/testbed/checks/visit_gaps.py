@@ -15,13 +15,13 @@ RECOVERY_ALLOWANCE_S = 30.0
 
 
 class Gap(NamedTuple):
-    """A wait of one site, its own next update included. The last wait of a site is open."""
+    """A wait of one site, its own next turn included. The last wait of a site is open."""
 
     site: str
     updates: int
     hops: int
     stayed_reachable: bool
-    yield_count: int = 0
+    pass_count: int = 0
 
 
 def find_outages(scenario: Scenario, history: History) -> dict[str, list[tuple[float, float]]]:
@@ -72,21 +72,21 @@ def measure_gaps(scenario: Scenario, history: History, records: Sequence[Record]
         hops_by_slot[save.slot] = save.hops
         times_by_slot.setdefault(save.slot, save.t)
     # Element i describes the moment after i records.
-    times, update_counts, hop_counts, yield_counts = [0.0], [0], [0], [0]
+    times, update_counts, hop_counts, pass_counts = [0.0], [0], [0], [0]
     visit_indexes: dict[str, list[int]] = {site.id: [0] for site in scenario.sites}
     for index, record in enumerate(records, 1):
         times.append(max(times[-1], times_by_slot.get(record.slot, 0.0)))
         update_counts.append(update_counts[-1] + (record.kind == Kind.UPDATE))
-        yield_counts.append(yield_counts[-1] + (record.kind == Kind.YIELD))
+        pass_counts.append(pass_counts[-1] + (record.kind == Kind.PASS))
         hop_counts.append(hop_counts[-1] + hops_by_slot.get(record.slot, 0))
-        if record.kind == Kind.UPDATE and record.author < len(scenario.sites):
+        if record.kind in (Kind.UPDATE, Kind.PASS) and record.author < len(scenario.sites):
             visit_indexes[scenario.sites[record.author].id].append(index)
 
     def create_gap(site_id: str, first: int, last: int, stayed_reachable: bool) -> Gap:
         updates = update_counts[last] - update_counts[first]
         hops = hop_counts[last] - hop_counts[first]
-        yield_count = yield_counts[last] - yield_counts[first]
-        return Gap(site_id, updates, hops, stayed_reachable, yield_count)
+        pass_count = pass_counts[last] - pass_counts[first]
+        return Gap(site_id, updates, hops, stayed_reachable, pass_count)
 
     outages = find_outages(scenario, history)
     gaps = []

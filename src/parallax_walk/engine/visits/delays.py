@@ -1,0 +1,70 @@
+"""Measuring for how long a turn has delayed the token, and deciding which site that counts for."""
+
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.visits.pass_time import MAX_PROTECTED_SLOWDOWN
+from parallax_walk.engine.visits.schedule import Schedule
+from parallax_walk.walk.penalties import MAX_UNCERTAIN_DELAY_MS, charge_delay
+from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE
+from parallax_walk.walk.state import WalkState
+
+# A delay counts if it exceeds this, and a typical turnaround.
+MIN_DELAY_S = 0.75
+
+
+class DelayMeter:
+    """`handoff_s` is the time by which the token arrived later than its record states."""
+
+    def __init__(self, context: Context, schedule: Schedule, handoff_s: float) -> None:
+        self._context = context
+        self._schedule = schedule
+        # By site, the seconds of the handoff and of the wait for weights that point to its links.
+        self._handoff_s: dict[int, float] = {}
+        self._waits_s = dict.fromkeys((context.site, schedule.record.author), 0.0)
+        self._waited_at: float | None = None
+        self._visit_delay_s, self._polled_at = 0.0, context.get_time()
+        # The time for which the visit has waited for a witness round, which other sites decide.
+        self.excused_s = 0.0
+        advertisements = context.topology.advertisements
+        for site in (context.site, schedule.record.author):
+            if site in advertisements and advertisements[site].is_unstable:
+                self._handoff_s[site] = handoff_s
+                break
+
+    def record_wait(self, is_parent_committed: bool) -> None:
+        """Call this in each poll that waits for the parent's weights, and when they have come.
+
+        Until a quorum of acceptors has them, the wait points to their author. The larger part
+        decides for which site the whole counts.
+        """
+        context, now = self._context, self._context.get_time()
+        if self._waited_at is not None:
+            site = context.site if is_parent_committed else self._schedule.record.author
+            self._waits_s[site] += now - self._waited_at
+        self._waited_at = now
+
+    def record_poll(self, is_waiting_for_witnesses: bool) -> None:
+        now = self._context.get_time()
+        self.excused_s += is_waiting_for_witnesses * (now - self._polled_at)
+        self._polled_at = now
+
+    def record_visit(self, duration_s: float, train_s: float) -> None:
+        """`train_s` is 0 for a failed visit. A machine that is merely slow is not charged."""
+        typical_s = self._schedule.turnaround_s or train_s
+        free_s = min(train_s, MAX_PROTECTED_SLOWDOWN * LEVEL_TOLERANCE * typical_s)
+        self._visit_delay_s = duration_s - free_s - self.excused_s
+
+    def charge_delays(self, walk: WalkState, now_ms: int) -> WalkState:
+        """Transfers at the rates that the manifest declares are no delay."""
+        context, diff_size = self._context, self._schedule.record.diff_size
+        slower_site = max(self._waits_s, key=self._waits_s.__getitem__)
+        for site in sorted(self._waits_s.keys() & context.topology.get_view().reachable):
+            rate = context.network.get_path_rate(site)
+            link_s = self._handoff_s.get(site, 0.0) - (context.snapshot_size + 2 * diff_size) / rate
+            link_s += sum(self._waits_s.values()) if site == slower_site else 0.0
+            delay_s = min(max(0.0, link_s), MAX_UNCERTAIN_DELAY_MS / 1000)
+            if site == context.site:
+                delay_s += max(0.0, self._visit_delay_s - diff_size / rate)
+            if delay_s > max(MIN_DELAY_S, self._schedule.turnaround_s):
+                holder = context.topology.get_holder(site)
+                walk = charge_delay(walk, holder, round(1000 * delay_s), now_ms)
+        return walk

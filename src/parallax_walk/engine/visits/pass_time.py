@@ -1,0 +1,48 @@
+"""How long a holder without a result keeps the token under lookahead. See docs/walk.md."""
+
+from parallax_walk.engine.visits.schedule import Schedule
+from parallax_walk.protocol.records import Kind
+from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE, get_slowdown
+
+# An overdue visit may delay the token by this share of a round, within the range of turnarounds.
+# After a pass, the update is a round older, which matters most where a round is many turnarounds.
+GRACE_ROUND_SHARE, MIN_GRACE_RATIO, MAX_GRACE_RATIO = 0.04, 0.2, 1.5
+MIN_GRACE_S = 0.05
+# A site that is slower than this does not set the token's pace.
+MAX_PACING_SLOWDOWN = 1.5
+# A site up to the first slowdown has an update in each group of the second number of turns.
+MAX_PROTECTED_SLOWDOWN, MAX_TURNS_PER_UPDATE = 8, 4
+
+
+def get_pass_time(
+    schedule: Schedule,
+    site: int,
+    received_at: float,
+    origin_at: float,
+    is_started: bool,
+    pass_count: int,
+) -> float:
+    """Return the local time at which `site` passes. The typical turnaround must be known.
+
+    `origin_at` is the start of the turnaround, and `pass_count` counts the site's passes since
+    its last update. The token waits until a typical site would be ready, and for a grace time.
+    """
+    typical_s, slowdown = schedule.turnaround_s, get_slowdown(schedule.walk, site)
+    round_ratio = len(schedule.view.trainable) / (schedule.depth + 1)
+    grace_ratio = min(max(MIN_GRACE_RATIO, GRACE_ROUND_SHARE * round_ratio), MAX_GRACE_RATIO)
+    grace_s = max(MIN_GRACE_S, grace_ratio * typical_s)
+    is_pacing = slowdown <= MAX_PACING_SLOWDOWN
+    if is_started:
+        limit, expected_at = received_at + is_pacing * typical_s + grace_s, origin_at
+        expected_at += slowdown * typical_s
+        pass_at = min(expected_at + grace_s, limit) if expected_at <= limit else received_at
+    else:
+        download_s = max(0.0, typical_s - schedule.record.typical_visit_ms / 1000)
+        pass_at = received_at + is_pacing * (download_s + grace_s)
+    if pass_count >= MAX_TURNS_PER_UPDATE - 1 and slowdown <= MAX_PROTECTED_SLOWDOWN:
+        max_s = MAX_PROTECTED_SLOWDOWN * LEVEL_TOLERANCE * typical_s + grace_s
+        pass_at = max(pass_at, origin_at + max_s)
+    if schedule.record.kind is Kind.PASS:
+        # Otherwise a consortium in which no site is ready would fill the ledger with passes.
+        pass_at = max(pass_at, received_at + schedule.interval_s)
+    return pass_at

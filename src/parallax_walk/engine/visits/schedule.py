@@ -1,0 +1,135 @@
+"""Who has a turn when, and when each site starts its visit, as of one entry."""
+
+import dataclasses
+from collections.abc import Iterator
+from itertools import islice
+
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.pacing import get_pace
+from parallax_walk.engine.visits.region_mixing import plan_run_limits, plan_tour_run_length
+from parallax_walk.protocol.records import Entry, Record
+from parallax_walk.walk import slowdowns
+from parallax_walk.walk.bounds import get_max_start_age
+from parallax_walk.walk.penalties import find_exclusions
+from parallax_walk.walk.policies import iterate_holders, repair_walk
+from parallax_walk.walk.state import ROUTE_LENGTH, Tour, WalkState, decode_walk_state
+from parallax_walk.walk.tour import get_tour, plan_tours
+from parallax_walk.walk.view import NetworkView
+
+
+class Schedule:
+    """A site's *distance* is the number of turns before its own. The holder's is 0."""
+
+    def __init__(self, context: Context, entry: Entry) -> None:
+        self._context = context
+        self.record = entry.record
+        self.walk = decode_walk_state(entry.walk_state)
+        self.pace = get_pace(context, entry)
+        self._max_depth = context.manifest.training.get_lookahead_depth(self.record.update_count)
+        self._topology_view = context.topology.get_view()
+        # In this view, the sites that are off the route are not trainable.
+        self.view = self._exclude_sites(self._topology_view, self.walk)
+        horizon = 2 * len(self.view.trainable) + ROUTE_LENGTH
+        self._holders = enumerate(islice(self._iterate_holders(), horizon))
+        self._distances: dict[int, int] = {}
+
+    @property
+    def turnaround_s(self) -> float:
+        """The typical one, or 0 before the first update. See walk/slowdowns.py."""
+        return (self.walk.typical_turnaround_ms or self.record.typical_visit_ms) / 1000
+
+    @property
+    def has_lookahead(self) -> bool:
+        return self._max_depth > 0
+
+    @property
+    def depth(self) -> int:
+        """The manifest's depth, or less for few members. Pacing can lower it even to 0."""
+        member_count = len(self._context.topology.static_view.members)
+        return self.pace.limit_depth(min(self._max_depth, member_count - 1))
+
+    @property
+    def max_start_age(self) -> int:
+        """No visit starts on weights that will be older than this in its turn."""
+        return get_max_start_age(self._max_depth)
+
+    @property
+    def interval_s(self) -> float:
+        """The expected time between updates."""
+        return max(self.pace.interval_s, self.turnaround_s / (self.depth + 1))
+
+    def is_current(self, record: Record) -> bool:
+        """Return whether a new schedule for `record` would be the same."""
+        return record.hash == self.record.hash and (
+            self._topology_view is self._context.topology.get_view()
+        )
+
+    def describe_exclusion(self, site: int) -> str | None:
+        remaining_ms = self._find_exclusions(self._topology_view, self.walk).get(site)
+        if remaining_ms is None:
+            return None
+        return (
+            f"the site is off the route for {remaining_ms / 1000:.0f} s of the walk's time, or "
+            "until its node restarts, because its turns delayed the token; see the visit_failed "
+            "log event, check the machine's load, swap and disks, and check that its links reach "
+            "their declared mbit_s and uplink_mbit_s"
+        )
+
+    def list_upcoming(self, count: int) -> list[int]:
+        """Return up to `count` sites by distance. Without lookahead, only the route is known."""
+        return list(islice(self._iterate_holders(), count))
+
+    def get_distance(self, site: int) -> int | None:
+        """Return None if `site` is not trainable, or has no turn within two rounds."""
+        if site in self.view.trainable or site in self.walk.route[:1]:
+            while site not in self._distances and (item := next(self._holders, None)):
+                self._distances.setdefault(item[1], item[0])
+        return self._distances.get(site)
+
+    def get_tour_index(self, site: int) -> int:
+        """Return the index of `site` on the tour of its next turn, or 0 if it is on none."""
+        walk = self.walk
+        if not walk.tours or self._context.manifest.walk.policy != "sweep":
+            return 0
+        if site in walk.route:
+            walk_round = walk.route_rounds[walk.route.index(site)]
+        else:
+            walk_round = walk.route_rounds[-1] + (walk.planned >> site & 1)
+        return self._context.tour_orders.get_indexes(get_tour(walk, walk_round)).get(site, 0)
+
+    def get_start_distance(self, site: int) -> int:
+        """Return the distance of `site` in the record on whose weights it should train."""
+        return slowdowns.get_start_distance(self.walk, site, self.depth, len(self.view.trainable))
+
+    def plan_walk(self, walk: WalkState, view: NetworkView, ends_turn: bool) -> WalkState | None:
+        """Return the walk of a child that has the penalties of `walk`, or None to wait."""
+        context, parent, manifest = self._context, self.record, self._context.manifest
+        view, policy = self._exclude_sites(view, walk), manifest.walk.policy
+        limits, orders = None, None
+        tours: tuple[Tour, ...] = ()
+        if self.has_lookahead:
+            orders, interval_s = context.tour_orders, self.interval_s
+            length = plan_tour_run_length(
+                manifest, orders.static_view, parent, self.depth, interval_s
+            )
+            tours = plan_tours(walk, len(manifest.sites), length, 2 * self.depth, parent.hash)
+        else:
+            limits = plan_run_limits(manifest, view, walk, parent)
+        walk, size = dataclasses.replace(walk, tours=tours), parent.diff_size
+        return repair_walk(
+            walk, view, context.site, policy, size, parent.hash, ends_turn, limits, orders
+        )
+
+    def _iterate_holders(self) -> Iterator[int]:
+        policy, orders = self._context.manifest.walk.policy, self._context.tour_orders
+        return iterate_holders(self.walk, self.view, policy, orders)
+
+    def _find_exclusions(self, view: NetworkView, walk: WalkState) -> dict[int, int]:
+        is_running = self._context.topology.is_running
+        return find_exclusions(walk, view.trainable, is_running, self.record.walk_time_ms)
+
+    def _exclude_sites(self, view: NetworkView, walk: WalkState) -> NetworkView:
+        exclusions = self._find_exclusions(view, walk)
+        if not exclusions:
+            return view
+        return dataclasses.replace(view, trainable=view.trainable.difference(exclusions))

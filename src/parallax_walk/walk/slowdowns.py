@@ -1,0 +1,81 @@
+"""How much longer than a typical site each site needs under lookahead, and so how early it starts.
+
+A *turnaround* is the walk's time from the record on whose weights a visit trains until its update
+can be appended. It includes the download and the upload, so a slow link counts like a slow GPU.
+"""
+
+import math
+from dataclasses import replace
+from functools import lru_cache
+
+from parallax_walk.walk.state import WalkState
+
+# A site's level is the binary logarithm of its slowdown, times this.
+LEVELS_PER_OCTAVE = 2
+MAX_LEVEL = 4 * LEVELS_PER_OCTAVE
+# A turnaround may exceed that of a level by this factor, so that jitter leaves most sites at 0.
+LEVEL_TOLERANCE = 1.2
+# Each update moves the typical turnaround toward its own by at most this factor, which converges
+# to the median. The first updates move it further.
+MEDIAN_STEP_RATIO = 1.03
+
+
+def get_slowdown(state: WalkState, site: int) -> float:
+    return 2.0 ** (_get_level(state, site) / LEVELS_PER_OCTAVE)
+
+
+def get_start_distance(state: WalkState, site: int, depth: int, site_count: int) -> int:
+    """Return how many turns before its own `site` starts its visit, among `site_count` sites.
+
+    The mean over the sites is `depth`, so that depth + 1 visits run at once.
+    """
+    max_slowdown = max(1.0, site_count / (depth + 1))
+    mean_slowdown = 1 + _sum_excess(state.slowdown_levels, max_slowdown) / max(1, site_count)
+    distance = round((depth + 1) * get_slowdown(state, site) / mean_slowdown) - 1
+    return max(0, min(max(1, distance), site_count - 1)) if depth else 0
+
+
+def record_turnaround(
+    state: WalkState, site: int, turnaround_ms: int, update_count: int
+) -> WalkState:
+    """Return `state` after an update of `site`. Its level falls by at most one."""
+    turnaround_ms = max(1, turnaround_ms)
+    typical_ms = state.typical_turnaround_ms or turnaround_ms
+    ratio = max(MEDIAN_STEP_RATIO, 1 + 1 / (1 + update_count))
+    bounds = math.floor(typical_ms / ratio), math.ceil(typical_ms * ratio)
+    state = replace(state, typical_turnaround_ms=min(max(bounds[0], turnaround_ms), bounds[1]))
+    level = max(_compute_level(state, turnaround_ms), _get_level(state, site) - 1)
+    return _set_level(state, site, level)
+
+
+def record_missed_turn(state: WalkState, site: int, elapsed_ms: int) -> WalkState:
+    """Return `state` after `site` had no update in its turn, `elapsed_ms` into its turnaround.
+
+    An `elapsed_ms` of 0 means that the weights for the visit had not arrived.
+    """
+    level = _get_level(state, site)
+    level = max(level, _compute_level(state, elapsed_ms)) if elapsed_ms else level + 1
+    return _set_level(state, site, level)
+
+
+def _compute_level(state: WalkState, turnaround_ms: int) -> int:
+    slowdown = turnaround_ms / (state.typical_turnaround_ms or turnaround_ms)
+    return math.ceil(LEVELS_PER_OCTAVE * math.log2(slowdown / LEVEL_TOLERANCE))
+
+
+def _get_level(state: WalkState, site: int) -> int:
+    return state.slowdown_levels[site] if site < len(state.slowdown_levels) else 0
+
+
+def _set_level(state: WalkState, site: int, level: int) -> WalkState:
+    levels = bytearray(state.slowdown_levels.ljust(site + 1, b"\0"))
+    levels[site] = max(0, min(level, MAX_LEVEL))
+    return replace(state, slowdown_levels=bytes(levels.rstrip(b"\0")))
+
+
+@lru_cache(maxsize=4)
+def _sum_excess(levels: bytes, max_slowdown: float) -> float:
+    return sum(
+        levels.count(level) * (min(2.0 ** (level / LEVELS_PER_OCTAVE), max_slowdown) - 1)
+        for level in range(1, MAX_LEVEL + 1)
+    )
