@@ -14,10 +14,8 @@ from parallax_walk.errors import ConfigurationError
 _SCHEDULE_LEVELS_PER_OCTAVE = 4
 # With privacy, the rate is at most 1 / sqrt(1 + step / this) of the learning rate.
 _PRIVATE_DECAY_STEP_COUNT = 80
-MAX_LOOKAHEAD_DEPTH = 24
-# In units of the depth: the age at which a site with a slow link may start a visit, and the turns
-# that may overtake a late site.
-_MAX_START_AGE_RATIO, _MAX_OVERTAKEN_RATIO = 4, 8
+# The depth in effect is also below the number of members.
+MAX_LOOKAHEAD_DEPTH = 4096
 # The delay tolerance holds up to this batch size, which is the default.
 _CALIBRATED_BATCH_SIZE = 512
 # A new adapter tolerates little delay, so "auto" starts at depth 0. In this many steps it adds at
@@ -216,16 +214,6 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         margin = (self.delay_tolerance or self.learning_rate) / visit_rate
         depth = min(margin / factor - 1, margin * step / _DEPTH_RAMP_STEP_COUNT)
         return int(min(MAX_LOOKAHEAD_DEPTH, max(0, depth)))
-
-    def get_max_age(self, step: int) -> int:
-        """Return the most updates between the weights that a slow site trains on and changes."""
-        return self.get_max_start_age(step) + self.get_max_overtaken_count(step)
-
-    def get_max_start_age(self, step: int) -> int:
-        return _MAX_START_AGE_RATIO * self.get_lookahead_depth(step)
-
-    def get_max_overtaken_count(self, step: int) -> int:
-        return _MAX_OVERTAKEN_RATIO * self.get_lookahead_depth(step)
 
     def get_age_factor(self, age: int) -> float:
         """Return the largest factor on the learning rate for a gradient `age` updates old."""

@@ -15,6 +15,7 @@ from parallax_walk.engine.visits.backoff import VisitBackoff
 from parallax_walk.protocol import quorums
 from parallax_walk.protocol.records import Certificate, Holder, MemberList, Record, Voter
 from parallax_walk.protocol.verification import verify_certificate
+from parallax_walk.walk.tour import TourOrders
 
 
 class Context:
@@ -33,6 +34,7 @@ class Context:
         self.voter, self.witnessed = Voter(site, 0), manifest.genesis
         self.network = Network(host, site, manifest)
         self.topology = self.network.topology
+        self._tour_orders = TourOrders(self.topology.static_view)
         self.disk = DiskQueue(host)
         self.random = Random(host.boot_id)
         self.visit_backoff = VisitBackoff(self.get_time)
@@ -56,6 +58,12 @@ class Context:
         self.site_keys = [site.public_keys for site in manifest.sites]
         removed_sites = tuple(index for index, site in enumerate(manifest.sites) if site.removed)
         self.member_list = MemberList(len(manifest.sites), removed_sites)
+
+    @property
+    def tour_orders(self) -> TourOrders:
+        if self._tour_orders.static_view is not self.topology.static_view:
+            self._tour_orders = TourOrders(self.topology.static_view)
+        return self._tour_orders
 
     def plan_memberships(self, parent: Record) -> tuple[MemberList, ...]:
         """Return the lists of members for a child of `parent` under the current manifest."""

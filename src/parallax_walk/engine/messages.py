@@ -52,12 +52,6 @@ class Propose(Message, frozen=True, tag=4):
     diff_end: DiffEnd | None = None
 
 
-class VisitReady(Message, frozen=True, tag=30):
-    """The sender has finished the early visit for its turn in `round`."""
-
-    round: int
-
-
 class Resign(Message, frozen=True, tag=8):
     """The sender will not extend the chain that contains these records."""
 
@@ -192,7 +186,6 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | NeighborStatus
     | ManifestUpdate
     | Propose
-    | VisitReady
     | Resign
     | UpdateRefusal
     | PreVoteRequest

@@ -1,15 +1,13 @@
 """Describing a site's state for operators."""
 
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.pacing import describe_pace, get_pace
+from parallax_walk.engine.pacing import describe_pace
 from parallax_walk.engine.pauses import get_pause
-from parallax_walk.engine.routing.congestion import CONGESTED_MESSAGE
 from parallax_walk.engine.site import SiteEngine
-from parallax_walk.engine.suspensions import UNSTABLE_MESSAGE
 from parallax_walk.engine.versions.review import is_verdict_pending
 from parallax_walk.engine.versions.status import describe_held_versions
+from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.status import NodeStatus, SiteStatus, VersionStatus
-from parallax_walk.walk.state import decode_walk_state
 
 
 def get_node_status(
@@ -20,13 +18,9 @@ def get_node_status(
     view, live = context.topology.get_view(), site.neighbors.list_live()
     configured = [edge.neighbor for edge in context.topology.static_view.edges[context.site]]
     pause = get_pause(site, is_revoked, key_error)
-    route = decode_walk_state(replica.committed.entries[0].walk_state).route
-    pace = get_pace(context, replica.committed.entries[0])
-    exclusion = context.visit_backoff.describe_suspension()
-    if context.congestion.is_saturated:
-        exclusion = CONGESTED_MESSAGE
-    if context.suspensions.is_excluded:
-        exclusion = UNSTABLE_MESSAGE
+    schedule = Schedule(context, replica.committed.entries[0])
+    route = schedule.walk.route
+    exclusion = context.visit_backoff.describe_fault() or schedule.describe_exclusion(context.site)
     faulty_sites = {key for key, item in context.topology.advertisements.items() if item.is_faulty}
     return NodeStatus(
         site_id=context.get_site_id(context.site),
@@ -59,7 +53,7 @@ def get_node_status(
         consecutive_held_count=anchor.review.consecutive_held_count,
         evaluating_step=anchor.staged.step if is_verdict_pending(anchor) else None,
         publication_notice=site.publisher.get_notice(),
-        pacing_notice=None if pause else describe_pace(pace),
+        pacing_notice=None if pause else describe_pace(schedule.pace),
         evaluation_error=site.publisher.evaluations.error,
         has_manifest_conflict=context.manifest_conflict is not None,
         voter_id=context.voter.voter_id,

@@ -33,7 +33,7 @@ from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.reservations.client import Reservations
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
-from parallax_walk.engine.suspensions import MAX_EXCLUSION_S, MIN_TICK_DELAY_S
+from parallax_walk.engine.suspensions import MIN_TICK_DELAY_S
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.versions.reads import Reads
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
@@ -42,7 +42,9 @@ from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.inputs import AcceptLatest, ReceiveProposal
-from parallax_walk.walk.state import decode_walk_state
+
+# A site whose disk is slow stays off the route for at most this long after each token.
+MAX_EXCLUSION_S = 120.0
 
 
 class SiteEngine:
@@ -90,7 +92,7 @@ class SiteEngine:
             context, replica, weights, watchdog, proposer, self._surveys, notices
         )
         self._receiver = receiver = ReceiverRole(context, replica, weights)
-        self._lookahead = Lookahead(context, replica, weights, self.publisher, proposer.sender)
+        self._lookahead = Lookahead(context, replica, weights, self.publisher)
         self._holder = HolderRole(
             context,
             replica,
@@ -167,7 +169,8 @@ class SiteEngine:
 
     def set_link_outage(self, has_outage: bool) -> None:
         """Report that all links have been silent for MIN_OUTAGE_S, or that one no longer is."""
-        self.context.suspensions.set_link_outage(has_outage)
+        # The silence of a single link may be an outage of the neighbor.
+        self.context.suspensions.set_link_outage(has_outage and len(self.neighbors.statuses) != 1)
         self.request_poll()
 
     def install_manifest(self, signed_manifest: bytes) -> None:
@@ -239,16 +242,14 @@ class SiteEngine:
             self._receiver.record_suspension()
             context.disk.record_suspension()
         self._polled_at = now
-        suspensions.update_exclusion(context.topology, context.site, self.replica.anchor.epoch)
-        if delay_s > MIN_TICK_DELAY_S and suspensions.is_excluded:
-            self._holder.skip_visit()
 
     def _detect_congestion(self, now: float) -> None:
         context, congestion = self.context, self.context.congestion
         if context.suspensions.is_measuring:
             congestion.discard_samples()
         neighbors = congestion.update_links(self.neighbors.list_live(), now)
-        self._link_state.advertise(congested_neighbors=neighbors)
+        saturated = congestion.list_saturated(neighbors, now)
+        self._link_state.advertise(congested_neighbors=neighbors, saturated_neighbors=saturated)
 
     def _awaits_save(self) -> bool:
         """Return whether a witness round will soon let this site acknowledge an update."""
@@ -278,14 +279,10 @@ class SiteEngine:
         state, can_write = self.replica.state, self.replica.environment.can_write
         is_durable = is_available and can_write and voter_id != 0
         has_slow_disk = self.weights.is_disk_slow
-        self._update_visit_backoff()
         is_ready = (
             is_durable
             and self._host.trainer.is_ready()
-            and not self.context.suspensions.is_excluded
-            and not self.context.congestion.is_saturated
-            and not self.context.visit_backoff.is_suspended
-            and not self._regenerator.has_undelivered_update
+            and not self.context.visit_backoff.is_excluded_for_fault
         )
         has_recent_save = self._update_save_age_s() < MAX_EXCLUSION_S
         is_saving = has_recent_save and has_slow_disk and is_ready and self._should_defer_turn()
@@ -324,15 +321,6 @@ class SiteEngine:
             self._save_started_at = now
         self._save_hashes = hashes
         return now - self._save_started_at
-
-    def _update_visit_backoff(self) -> None:
-        context = self.context
-        if context.visit_backoff.is_suspended:
-            context.visit_backoff.observe_round(
-                decode_walk_state(self.replica.latest.chain.entries[-1].walk_state).round,
-                context.manifest.walk.policy,
-                len(context.topology.static_view.members),
-            )
 
     def _get_pinned_hashes(self) -> list[bytes]:
         return [

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -10,7 +11,6 @@ from msgspec.structs import replace
 from parallax_walk.adapter.update import ChangedPages, Update
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.engine.visits.lookahead import LIFETIME_DEADLINE_COUNT
 from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.consent import Consent
@@ -174,7 +174,7 @@ class WorkerTrainer:
         settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
         if settings.lookahead_depth:
             try:
-                self._removal_monitor.start_monitoring(LIFETIME_DEADLINE_COUNT * deadline_s)
+                self._removal_monitor.start_monitoring(math.inf)
             except WorkerError as error:
                 self._scheduler.call_later(0, partial(callback, error))
                 return

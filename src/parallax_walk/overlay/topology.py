@@ -38,6 +38,8 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_witness: bool = False
     # The site's last visit gave a result that no healthy machine can give.
     is_faulty: bool = False
+    # The congested neighbors whose links have stayed so for long.
+    saturated_neighbors: tuple[int, ...] = ()
 
 
 def _hash_advertisement(advertisement: Advertisement) -> int:
@@ -93,7 +95,11 @@ class Topology:
         if advertisement.is_unstable != (known is not None and known.is_unstable):
             self._stale_sites.update(advertisement.neighbors)
         old_congested = known.congested_neighbors if known else ()
-        if old_congested != advertisement.congested_neighbors:
+        old_saturated = known.saturated_neighbors if known else ()
+        if (old_congested, old_saturated) != (
+            advertisement.congested_neighbors,
+            advertisement.saturated_neighbors,
+        ):
             self._stale_sites |= {site, *old_congested, *advertisement.congested_neighbors}
         old_neighbors = known.neighbors if known else ()
         if old_neighbors != advertisement.neighbors:
@@ -170,7 +176,8 @@ class Topology:
     def _penalize_congested_edges(self) -> SiteEdges:
         """Return the live edges, with a delay on links that both ends advertise as congested.
 
-        The advertisement outlasts the congestion, so it must not move paths to a backup link.
+        The advertisement outlasts the congestion, so it moves paths to a backup link only if the
+        congestion has lasted.
         """
         advertised = {
             (site, neighbor)
@@ -182,7 +189,13 @@ class Topology:
         }
         if not links:
             return tuple(self._edges)
-        links -= find_links_with_slow_detours(self._edges, links, self.static_view.snapshot_size)
+        size = self.static_view.snapshot_size
+        links -= {
+            (site, neighbor)
+            for site, neighbor in find_links_with_slow_detours(self._edges, links, size)
+            if neighbor not in self.advertisements[site].saturated_neighbors
+            and site not in self.advertisements[neighbor].saturated_neighbors
+        }
         return tuple(
             tuple(
                 edge._replace(delay_s=UNSTABLE_DELAY_S) if (site, edge.neighbor) in links else edge

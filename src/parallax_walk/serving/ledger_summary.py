@@ -210,7 +210,7 @@ class LedgerSummarizer:
 
 def classify_event(slot: int, row: _Row, parent: _Row | None) -> EventKind | None:
     if row.kind is not Kind.MEMBERSHIP:
-        return None if row.kind in (Kind.UPDATE, Kind.SKIP, Kind.YIELD) else row.kind
+        return None if row.kind in (Kind.UPDATE, Kind.SKIP, Kind.PASS, Kind.YIELD) else row.kind
     if row.next_site is not None and (slot == 1 or (parent and parent.next_site is None)):
         return "start"
     # An idle walk also writes this kind to publish a version or to replace an acceptor.

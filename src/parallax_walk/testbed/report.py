@@ -78,7 +78,7 @@ def summarize_walk(
         "diff_bytes_mean": compute_ratio(sum(diff_sizes), len(diff_sizes)),
         "age_mean": compute_ratio(sum(ages), len(diff_sizes)),
         "age_max": max(ages, default=0),
-        "yield_count": sum(record.kind is Kind.YIELD for record in records),
+        "pass_count": sum(record.kind is Kind.PASS for record in records),
         "dropped_visit_count": len(list(history.select_events("early_visit_dropped"))),
         "hops_per_update": compute_ratio(sum(save.hops for save in saves), len(saves)),
         "max_visit_gap_hops": max(gap.hops for gap in gaps),

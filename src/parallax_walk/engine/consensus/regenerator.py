@@ -13,7 +13,6 @@ from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.weight_search import WeightSearch
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import PreVoteGrant, PreVoteRequest
-from parallax_walk.engine.visits.undelivered_update import UNDELIVERED_MESSAGE
 from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import TOKEN_PRIORITY
@@ -61,9 +60,6 @@ class Regenerator:
         # The attempts since the last commit that failed to receive weights which another site has.
         self._failed_fetch_count = 0
         self._demoted_until = float("-inf")
-        self._undelivered_update: Record | None = None
-        # Whether the running election must not return the token to this site.
-        self.has_undelivered_update = False
         # Records whose weights no site delivered.
         self._unobtainable_hashes: set[bytes] = set()
         replica.add_commit_listener(self._reset_backoff)
@@ -141,21 +137,13 @@ class Regenerator:
 
     def _check_own_update(self) -> None:
         """Give way if this site's update got no quorum even after the site had won an election."""
-        context, now = self._context, self._context.get_time()
         records = [entry.record for entry in self._replica.latest.chain.entries[1:]]
         update = next((item for item in records if item.kind is Kind.UPDATE), None)
-        if update is None or update.author != context.site or update == self._undelivered_update:
-            return
-        later = (item for item in records if item.slot > update.slot)
-        has_won = any(
-            item.kind is Kind.REGENERATE and item.author == context.site for item in later
-        )
-        if has_won or now < self._demoted_until:
-            self._undelivered_update, self._demoted_until = update, now + timeouts.DEMOTION_S
-            context.log_event(events.VisitFailed(update.slot, UNDELIVERED_MESSAGE))
-            context.visit_backoff.record_failure(now - self._replica.committed_at)
-            self.has_undelivered_update = True
-            context.request_poll()
+        site = self._context.site
+        if update is not None and update.author == site:
+            later = (item for item in records if item.slot > update.slot)
+            if any(item.kind is Kind.REGENERATE and item.author == site for item in later):
+                self._demoted_until = self._context.get_time() + timeouts.DEMOTION_S
 
     def _should_stand_last(self) -> bool:
         """An acceptor on a slow link gets no weights, and the others would wait for its fetch."""
@@ -299,7 +287,6 @@ class Regenerator:
 
     def _reset_backoff(self, records: list[Record]) -> None:
         self._attempt_count = self._failed_fetch_count = 0
-        self.has_undelivered_update = False
         self._search.stop_search()
         self._unobtainable_hashes.clear()
         if records[-1].next_holder is None:

@@ -12,26 +12,23 @@ from parallax_walk.engine import timeouts
 MAX_ROUND_TRIP_S = timeouts.MIN_SILENCE_TIMEOUT_S
 # Paths avoid a link for this long after a longer round trip, because an unused link shows none.
 AVOIDANCE_S = 120.0
+# After this long without a timely round trip, even a backup link is the better path.
+MIN_SATURATION_S = 30.0
 # An echo's hold time counts this many times, so that a slower clock adds nothing to a round trip.
 MAX_CLOCK_RATE_RATIO = 2
-CONGESTED_MESSAGE = (
-    f"the site is off the route while a round trip takes over {MAX_ROUND_TRIP_S:.0f} s on all its "
-    "links; check that they reach their declared mbit_s and uplink_mbit_s"
-)
 
 
 class CongestionMonitor:
     def __init__(self) -> None:
         # By neighbor, the send time of its last status on its clock, and the arrival time here.
         self._timestamps: dict[int, tuple[float, float]] = {}
-        # The neighbors whose last round trip was too long, and those with any since the last poll.
-        self._late_neighbors: set[int] = set()
+        # The neighbors with a round trip that was too long since the last poll.
         self._unrecorded_neighbors: set[int] = set()
         self._late_at: dict[int, float] = {}
-        # Whether the last round trip on every link was too long for a turn to succeed.
-        self.is_saturated = False
-        # Whether every link had a round trip that long in the last AVOIDANCE_S.
-        self.are_all_links_congested = False
+        # By neighbor, since when every round trip has been too long, and when that last was so
+        # for MIN_SATURATION_S.
+        self._late_since: dict[int, float] = {}
+        self._saturated_at: dict[int, float] = {}
 
     def get_echo_time(self, neighbor: int, now: float) -> float | None:
         """Return the send time of the last status of `neighbor`, plus its hold time here."""
@@ -45,34 +42,36 @@ class CongestionMonitor:
     ) -> None:
         self._timestamps[neighbor] = sent_at, now
         if echo_time is not None and now - echo_time > MAX_ROUND_TRIP_S:
-            self._late_neighbors.add(neighbor)
+            if now - self._late_since.setdefault(neighbor, now) >= MIN_SATURATION_S:
+                self._saturated_at[neighbor] = now
             self._unrecorded_neighbors.add(neighbor)
         else:
-            self._late_neighbors.discard(neighbor)
+            self._late_since.pop(neighbor, None)
 
     def reset_link(self, neighbor: int) -> None:
         """A new connection has an empty queue, and its peer may have another clock."""
         self._timestamps.pop(neighbor, None)
-        self._late_neighbors.discard(neighbor)
+        self._late_since.pop(neighbor, None)
 
     def discard_samples(self) -> None:
         """Call this after a suspension of this site, which delays messages too."""
         self._timestamps.clear()
-        self._late_neighbors.clear()
+        self._late_since.clear()
         self._unrecorded_neighbors.clear()
 
     def update_links(self, neighbors: list[int], now: float) -> tuple[int, ...]:
-        """Set both flags, and return those of the live `neighbors` that paths should avoid."""
+        """Return those of the live `neighbors` that paths should avoid."""
         late_at = self._late_at
         late_at |= dict.fromkeys(self._unrecorded_neighbors, now)
         self._unrecorded_neighbors.clear()
         congested = [site for site in neighbors if now - late_at.get(site, -math.inf) < AVOIDANCE_S]
-        self.is_saturated = False
-        self.are_all_links_congested = bool(congested) and congested == neighbors
-        if self.are_all_links_congested:
-            if drained := [site for site in neighbors if site not in self._late_neighbors]:
-                # If all links were avoided alike, the token could take the longest queue.
-                congested.remove(min(drained, key=late_at.__getitem__))
-            else:
-                self.is_saturated = True
+        drained = [site for site in neighbors if site not in self._late_since]
+        if drained and congested == neighbors:
+            # If all links were avoided alike, the token could take the longest queue.
+            congested.remove(min(drained, key=late_at.__getitem__))
         return tuple(congested)
+
+    def list_saturated(self, congested: tuple[int, ...], now: float) -> tuple[int, ...]:
+        """Return those of the `congested` neighbors to which any detour is better."""
+        saturated_at = self._saturated_at
+        return tuple(s for s in congested if now - saturated_at.get(s, -math.inf) < AVOIDANCE_S)

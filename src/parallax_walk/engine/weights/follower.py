@@ -134,7 +134,7 @@ class Follower:
         if is_holder and not is_receiving:
             self._require_tail(get_save_purpose(tail), chain, priority)
         elif not context.has_early_visit:
-            max_age = context.manifest.training.get_max_start_age(tail.update_count)
+            max_age = 4 * context.manifest.training.get_lookahead_depth(tail.update_count)
             if target.weights_hash in self._cache:
                 # No visit starts on a record from before an election, which may have discarded it.
                 age = tail.step - target.step + self._distance

@@ -8,9 +8,6 @@ from parallax_walk.engine.context import Context
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, LEDGER_PRIORITY, TOKEN_PRIORITY
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.walk.mean_age import get_start_age
-from parallax_walk.walk.state import decode_walk_state
-from parallax_walk.walk.visit_times import MAX_SLOWDOWN, get_slowdown
 
 # Time that an upcoming site needs to request weights and to warm up its trainer.
 PREFETCH_SETUP_S = 0.4
@@ -46,11 +43,10 @@ class FollowerPolicy:
         self._chain = chain
         depth = context.manifest.training.get_lookahead_depth(chain.tail.update_count)
         # The index of the route at which a site of normal speed starts its visit.
-        self.depth = get_start_age(chain.tail, depth)
-        self._walk = decode_walk_state(chain.entries[-1].walk_state)
+        self.depth = depth
         sizes = (entry.record.diff_size for entry in reversed(chain.entries))
         # Diffs differ in size between sites, and a site that follows must get all of them.
-        self.diff_size = (depth and self._walk.mean_diff_size) or next(filter(None, sizes), 0)
+        self.diff_size = next(filter(None, sizes), 0)
         # The time between updates if nothing but the visits took time.
         self._period_s = max(chain.tail.typical_visit_ms / 1000 / (depth + 1), 0.001)
         self._interval_s = self._period_s
@@ -85,10 +81,7 @@ class FollowerPolicy:
 
     def get_start_index(self, site: int) -> int:
         """Return the index of the route at which `site` starts its visit."""
-        if not self.depth or self._period_s > EARLY_START_PERIOD_S:
-            return self.depth
-        slowdown = get_slowdown(self._walk, site)
-        return round((self.depth + 1) * slowdown) - 1 if slowdown <= MAX_SLOWDOWN else self.depth
+        return self.depth
 
     def list_starting_sites(self, route: Sequence[int]) -> list[int]:
         """Return the sites that start with this diff, or under lookahead with the next one."""

@@ -14,8 +14,8 @@ from parallax_walk.testbed.checks.visit_gaps import measure_gaps
 from parallax_walk.testbed.scenario import Scenario
 from parallax_walk.walk.bounds import get_max_gap_hops, get_max_gap_updates
 
-# Multiples of the depth, from docs/lookahead.md. They are independent of the engine's constants.
-MAX_START_AGE_RATIO, MAX_AGE_RATIO = 4, 12
+# A multiple of depth + 1, from docs/lookahead.md. It is independent of the engine's constants.
+MAX_START_AGE_RATIO = 32
 
 
 def find_violations(
@@ -96,7 +96,9 @@ def check_age_limits(record: Record, manifest: Manifest) -> Iterator[str]:
         record.step - 1 - ancestor.step,
         manifest.training.get_lookahead_depth(record.update_count - 1),
     )
-    if ancestor.max_age > MAX_START_AGE_RATIO * depth or age > MAX_AGE_RATIO * depth:
+    max_delay = (ancestor.pass_count + 1) * 2 * get_max_gap_updates(len(manifest.sites))
+    max_start_age = MAX_START_AGE_RATIO * (depth + 1) if depth else 0
+    if ancestor.max_age > max_start_age or age > ancestor.max_age + max_delay:
         yield (
             f"P2: slot {record.slot} has an ancestor of age {age} with max_age {ancestor.max_age}, "
             f"which lookahead depth {depth} does not allow"
@@ -161,7 +163,7 @@ def check_visit_gaps(
     max_updates = get_max_gap_updates(site_count)
     max_path_hops = max((save.hops for save in history.saves), default=1)
     for gap in measure_gaps(scenario, history, records):
-        max_hops = get_max_gap_hops(site_count, max_path_hops, gap.yield_count)
+        max_hops = get_max_gap_hops(site_count, max_path_hops, gap.pass_count)
         if gap.stayed_reachable and (gap.updates > max_updates or gap.hops > max_hops):
             yield (
                 f"P5: {gap.site} waited {gap.updates} updates and {gap.hops} hops; "

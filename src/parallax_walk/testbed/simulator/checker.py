@@ -77,7 +77,6 @@ class Checker:
         return self.history.newest.records
 
     def check_event(self, host: SimulatedHost, event: str, fields: Mapping[str, Any]) -> None:
-        self.eligibility.observe_event(host, event, fields)
         # A process can stop between creating a record and logging it.
         if event in ("proposed", "node_stopped"):
             self._note_records(host)
@@ -332,7 +331,7 @@ class Checker:
                 self.proposed[record_hash] = entry.record
                 if entry.record.author == host.site:
                     view = host.engine.context.topology.get_view()
-                    waiting = self.eligibility.list_waiting_sites(view)
+                    waiting = self.eligibility.list_waiting_sites(view, entry)
                     self._trainable_by_record[record_hash] = waiting
 
     def _check_vote_is_durable(self, host: SimulatedHost, record: Record, ballot: Ballot) -> None:
@@ -370,14 +369,13 @@ class Checker:
         """Check the bound for every site that could train, and that each author could reach."""
         trainable = self._trainable_by_record.get(record.hash, frozenset())
         counts = self._wait_counts.get(record.parent_hash) or [0] * len(self.last_update_positions)
-        waits = [count + (record.kind in (Kind.UPDATE, Kind.SKIP)) for count in counts]
+        waits = [count + (record.kind in (Kind.UPDATE, Kind.SKIP, Kind.PASS)) for count in counts]
         wait = max(waits)
         self.max_gap_updates = max(self.max_gap_updates, wait)
         if self._is_sweep and wait > get_max_gap_updates(len(waits)):
             raise ViolationError(f"P5: site {waits.index(wait)} waited for {wait} turns")
         holder = self.chosen[record.slot - 1].next_holder
-        # A site that yields has not had its turn.
-        holder_site = holder.site if holder and record.kind is not Kind.YIELD else None
+        holder_site = holder.site if holder else None
         self._wait_counts[record.hash] = [
             count if site in trainable and site != holder_site else 0
             for site, count in enumerate(waits)

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Placement, Policy, WalkSettings
-from parallax_walk.config.model import MAX_LOOKAHEAD_DEPTH, LookaheadDepth, TrainingSettings
+from parallax_walk.config.model import LookaheadDepth, TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
 
@@ -17,7 +17,7 @@ SITE_COUNT_WEIGHTS = {(5, 6): 14, (7, 7): 18, (8, 12): 52, (13, 20): 13, (21, 40
 FLEET_SITE_COUNT_WEIGHTS = {(3, 4): 6, (5, 7): 14, (8, 13): 25, (14, 20): 50, (21, 30): 5}
 LARGE_SITE_COUNT = 100
 # "auto" is drawn about as often as all fixed depths together.
-LOOKAHEAD_DEPTHS: tuple[LookaheadDepth, ...] = (*range(MAX_LOOKAHEAD_DEPTH + 1), *("auto",) * 14)
+LOOKAHEAD_DEPTHS: tuple[LookaheadDepth, ...] = (*range(25), *("auto",) * 14)
 # With the default rate and steps, "auto" adds a site in every 40, 8 or 2 steps.
 DELAY_TOLERANCES = (0.016, 0.08, 0.32)
 # In bytes. 600 sites have a manifest of about 300 kB, and 2,000 sites one of 1 MB.

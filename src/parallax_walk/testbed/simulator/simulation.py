@@ -145,7 +145,6 @@ class Simulation:
             host.backlog = []
         elif not is_paused and host.backlog is not None:
             backlog, host.backlog = host.backlog, None
-            self.checker.eligibility.record_resumption(site)
             for callback, args in backlog:
                 self.loop.call_later(0, host, callback, *args)
         self.links.update_site(site, is_silent=True)
