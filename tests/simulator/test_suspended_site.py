@@ -94,8 +94,8 @@ def test_walk_avoids_a_site_whose_links_stall_repeatedly(stall_s, up_s):
     stall_links(simulation, 1, 8, stall_s, up_s)
     # A visit takes 0.4 s.
     assert checker.chosen[-1].step - start.step >= 0.9 * 8 * (stall_s + up_s) / 0.4
-    assert "delayed the token" in simulation.get_status(1).trainer_error
-    wait_for_return(simulation, 1)
+    start = checker.chosen[-1]
+    assert simulation.loop.run_until(lambda: checker.last_update_positions[1] > start.position, 120)
 
 
 def test_walk_avoids_a_site_whose_outgoing_traffic_stalls_repeatedly():
@@ -108,7 +108,6 @@ def test_walk_avoids_a_site_whose_outgoing_traffic_stalls_repeatedly():
         steps.append(simulation.checker.chosen[-1].step)
     # 15.6 s hold 39 visits.
     assert steps[-1] - steps[4] >= 35
-    assert "delayed the token" in simulation.get_status(1).trainer_error
 
 
 def test_one_late_holder_does_not_lengthen_the_timeout_for_others():

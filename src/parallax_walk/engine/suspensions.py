@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from parallax_walk.overlay.liveness import MIN_OUTAGE_S
 
-MIN_SUSPENSION_COUNT = 3
+MIN_SUSPENSION_COUNT = 2
 # A tick that is this late counts as a suspension.
 MIN_TICK_DELAY_S = 0.5
 # A process that has run for this long without a suspension is stable again.
