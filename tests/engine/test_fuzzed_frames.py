@@ -81,7 +81,6 @@ class FuzzedNetwork:
         engine = simulation.hosts[site].engine
         engine.recovery_planner.plan_recovery(lambda result: None)
         engine.context.network.send(peer, messages.UpdateRefusal(engine.replica.anchor.hash, 2.0))
-        engine.context.network.send(peer, messages.VisitReady(1))
         engine.notices.announce(PauseCause.NEEDS_RECOVERY, [2])
         call_id = engine.context.create_id()
         engine.replica.apply_input(RequestReplacement(call_id, ReplacementPhase.PRE_VOTE))

@@ -14,7 +14,7 @@ from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.ledger.stored_rows import LedgerScanner
 from parallax_walk.engine.versions.publisher import Publisher
-from parallax_walk.engine.visits import turn
+from parallax_walk.engine.visits import lookahead, turn
 from parallax_walk.engine.visits.early_visit import EarlyVisit
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.protocol import (
@@ -258,11 +258,11 @@ def keep_abandoned_rows(monkeypatch):
 
 
 def keep_work_on_discarded_ancestor(monkeypatch):
-    monkeypatch.setattr(EarlyVisit, "is_discarded", lambda visit, tail: False)
+    monkeypatch.setattr(EarlyVisit, "is_discarded", lambda visit, tail, is_holder: False)
 
 
 def keep_old_early_visit(monkeypatch):
-    monkeypatch.setattr(EarlyVisit, "is_too_old", lambda visit, tail, overtaken_count: False)
+    monkeypatch.setattr(lookahead, "get_max_delay_updates", lambda member_count: 10**9)
 
 
 PLANTED_BUGS = [

@@ -47,6 +47,27 @@ def test_state_without_a_skew_estimate_opens():
     assert decode_walk_state(data) == WalkState((5, 1), (2, 3), 2, 3)
 
 
+def test_state_that_release_0_5_0_wrote_under_lookahead_continues():
+    """It has a route of 23 sites, a late site, visit times and a mean diff size."""
+    state = decode_walk_state(
+        bytes.fromhex(
+            "9a02dc00170c000609040700100d050a060b0e03040809071712110fdc0017000000000000010101010101"
+            "0101010101010101010101c403f9ef8701c42128b52ffd20c0c50000780408080804080404080408080408"
+            "0002002440850d280192929092c0c0929092c0c091920007c41128b52ffd2018450000105d4501000ac002"
+            "49"
+        )
+    )
+    positions = [4 if site in (0, 4, 6, 7, 9, 12) else 8 for site in range(24)]
+    view, holders = create_view([12, 12]), []
+    for _ in range(30):
+        holders.append(state.route[0])
+        state = advance_walk(state, view, holders[-1], "sweep", 0, b"")
+        state = decode_walk_state(encode_walk_state(state))
+    assert holders[:6] == [12, 0, 6, 9, 4, 7]
+    assert sorted(holders[6:]) == list(range(24))
+    assert [get_data_position(state, site) for site in range(24)] == positions
+
+
 def test_fields_of_a_later_release_survive_a_turn():
     view, appended = create_view([6, 6]), [7, {"name": [b"value"]}]
     state = repair_walk(WalkState(), view, 0, "sweep", 0, b"", False)

@@ -1,4 +1,4 @@
-"""Checks the ledger against docs/lookahead.md and the order by readiness of docs/walk.md."""
+"""Checks the ledger against docs/lookahead.md and the passes of docs/walk.md."""
 
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import pairwise
@@ -8,9 +8,8 @@ from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Record
 
-# Multiples of the depth.
-MAX_START_AGE_RATIO, MAX_OVERTAKEN_RATIO = 4, 8
-MAX_YIELDS_PER_TURN = 2
+# A multiple of depth + 1.
+MAX_START_AGE_RATIO = 32
 
 
 def check_lookahead(
@@ -28,7 +27,7 @@ def check_lookahead(
     return {
         "max_depth": max(depths),
         "rename_count": len(renames),
-        "yield_count": sum(item.kind == "yield" for item in records),
+        "pass_count": sum(item.kind == "pass" for item in records),
         "early_visit_count": len(early),
         "linear_hash_count": sum(is_linear_hash(item.weights_hash) for item in early),
     }
@@ -62,29 +61,30 @@ def _check_branch(
     check = history.check_condition
     # A step has two hashes if an idle holder has renamed its weights.
     versions = {(record.step, record.weights_hash) for record in records}
-    rollback_step = turn_count = yield_count = 0
-    # The slot of each site's first yield since its last update.
-    yield_slots: dict[int, int] = {}
+    rollback_step = 0
+    # By site, the steps of its passes since its last update.
+    pass_steps: dict[int, list[int]] = {}
     for parent, record in pairwise(records):
         depth = _get_depth(parent, record, manifests)
-        turn_count += record.kind != "yield"
-        if record.kind == "yield":
-            yield_count += 1
-            yield_slots.setdefault(record.author, record.slot)
-            is_bounded = yield_count <= MAX_YIELDS_PER_TURN * (turn_count + depth)
-            check(depth and is_bounded, "P5", f"slot {record.slot} yields at depth {depth}")
+        if record.kind == "pass":
+            pass_steps.setdefault(record.author, []).append(record.step)
+            check(depth > 0, "P5", f"slot {record.slot} passes at depth {depth}")
         elif record.kind != "update":
             rollback_step = record.step if record.step > parent.step else rollback_step
         elif (ancestor := record.visit.ancestor) is None:
             check(not is_linear_hash(record.weights_hash), "lookahead", f"hash of {record}")
         else:
-            late_count = record.slot - yield_slots.pop(record.author, record.slot)
+            site_count = len(manifests[record.manifest_serial].sites)
+            # A visit waits for at most two rounds of two tours beyond its plan, or its last pass.
+            steps = [ancestor.step + ancestor.max_age, *pass_steps.pop(record.author, ())]
+            due_step = max(steps) + 2 * max(2 * site_count - 1, site_count + 16)
             check(
                 (ancestor.step, ancestor.weights_hash) in versions
                 and rollback_step <= ancestor.step <= parent.step
                 and parent.step - ancestor.step <= ancestor.max_age + ancestor.overtaken_count
-                and ancestor.max_age <= MAX_START_AGE_RATIO * depth
-                and ancestor.overtaken_count <= min(late_count, MAX_OVERTAKEN_RATIO * depth)
+                and ancestor.max_age <= MAX_START_AGE_RATIO * (depth + 1) * (depth > 0)
+                and parent.step <= due_step
+                and ancestor.overtaken_count <= max(0, parent.step - steps[0])
                 and record.visit.diff_hash is not None,
                 "lookahead",
                 f"slot {record.slot} at step {record.step} and depth {depth} has {record.visit}",

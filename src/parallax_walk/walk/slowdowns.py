@@ -17,7 +17,7 @@ MAX_LEVEL = 4 * LEVELS_PER_OCTAVE
 LEVEL_TOLERANCE = 1.2
 # Each update moves the typical turnaround toward its own by at most this factor, which converges
 # to the median. The first updates move it further.
-MEDIAN_STEP_RATIO = 1.03
+MEDIAN_STEP_RATIO = 1.015
 
 
 def get_slowdown(state: WalkState, site: int) -> float:
@@ -27,11 +27,12 @@ def get_slowdown(state: WalkState, site: int) -> float:
 def get_start_distance(state: WalkState, site: int, depth: int, site_count: int) -> int:
     """Return how many turns before its own `site` starts its visit, among `site_count` sites.
 
-    The mean over the sites is `depth`, so that depth + 1 visits run at once.
+    The mean is `depth`, rounded up, so that depth + 1 visits run at once. It leaves out the sites
+    that pass even if they start a whole round ahead.
     """
     max_slowdown = max(1.0, site_count / (depth + 1))
     mean_slowdown = 1 + _sum_excess(state.slowdown_levels, max_slowdown) / max(1, site_count)
-    distance = round((depth + 1) * get_slowdown(state, site) / mean_slowdown) - 1
+    distance = round(math.ceil((depth + 1) / mean_slowdown) * get_slowdown(state, site)) - 1
     return max(0, min(max(1, distance), site_count - 1)) if depth else 0
 
 
@@ -75,7 +76,9 @@ def _set_level(state: WalkState, site: int, level: int) -> WalkState:
 
 @lru_cache(maxsize=4)
 def _sum_excess(levels: bytes, max_slowdown: float) -> float:
+    slowdowns = (2.0 ** (level / LEVELS_PER_OCTAVE) for level in range(MAX_LEVEL + 1))
     return sum(
-        levels.count(level) * (min(2.0 ** (level / LEVELS_PER_OCTAVE), max_slowdown) - 1)
-        for level in range(1, MAX_LEVEL + 1)
+        levels.count(level) * (slowdown - 1)
+        for level, slowdown in enumerate(slowdowns)
+        if slowdown <= max_slowdown
     )

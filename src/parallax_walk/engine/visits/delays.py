@@ -7,7 +7,7 @@ from parallax_walk.walk.penalties import MAX_UNCERTAIN_DELAY_MS, charge_delay
 from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE
 from parallax_walk.walk.state import WalkState
 
-# A delay counts if it exceeds this, and a typical turnaround.
+# A delay counts if it exceeds a typical turnaround, and this unless the site is unstable.
 MIN_DELAY_S = 0.75
 
 
@@ -64,7 +64,8 @@ class DelayMeter:
             delay_s = min(max(0.0, link_s), MAX_UNCERTAIN_DELAY_MS / 1000)
             if site == context.site:
                 delay_s += max(0.0, self._visit_delay_s - diff_size / rate)
-            if delay_s > max(MIN_DELAY_S, self._schedule.turnaround_s):
+            is_unstable = site in self._handoff_s
+            if delay_s > max(0 if is_unstable else MIN_DELAY_S, self._schedule.turnaround_s):
                 holder = context.topology.get_holder(site)
                 walk = charge_delay(walk, holder, round(1000 * delay_s), now_ms)
         return walk

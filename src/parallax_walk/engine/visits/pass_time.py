@@ -8,7 +8,8 @@ from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE, get_slowdown
 # After a pass, the update is a round older, which matters most where a round is many turnarounds.
 GRACE_ROUND_SHARE, MIN_GRACE_RATIO, MAX_GRACE_RATIO = 0.04, 0.2, 1.5
 MIN_GRACE_S = 0.05
-# A site that is slower than this does not set the token's pace.
+# A slower site sets the token's pace only if a round is long enough for it to start in time. It is
+# then ready when a typical site would be.
 MAX_PACING_SLOWDOWN = 1.5
 # A site up to the first slowdown has an update in each group of the second number of turns.
 MAX_PROTECTED_SLOWDOWN, MAX_TURNS_PER_UPDATE = 8, 4
@@ -31,7 +32,7 @@ def get_pass_time(
     round_ratio = len(schedule.view.trainable) / (schedule.depth + 1)
     grace_ratio = min(max(MIN_GRACE_RATIO, GRACE_ROUND_SHARE * round_ratio), MAX_GRACE_RATIO)
     grace_s = max(MIN_GRACE_S, grace_ratio * typical_s)
-    is_pacing = slowdown <= MAX_PACING_SLOWDOWN
+    is_pacing = slowdown <= max(MAX_PACING_SLOWDOWN, round_ratio)
     if is_started:
         limit, expected_at = received_at + is_pacing * typical_s + grace_s, origin_at
         expected_at += slowdown * typical_s

@@ -112,7 +112,9 @@ class Schedule:
             length = plan_tour_run_length(
                 manifest, orders.static_view, parent, self.depth, interval_s
             )
-            tours = plan_tours(walk, len(manifest.sites), length, 2 * self.depth, parent.hash)
+            # Each step of the baseline policies is drawn anew from the one seed.
+            if policy == "sweep" or not (tours := walk.tours):
+                tours = plan_tours(walk, len(manifest.sites), length, 2 * self.depth, parent.hash)
         else:
             limits = plan_run_limits(manifest, view, walk, parent)
         walk, size = dataclasses.replace(walk, tours=tours), parent.diff_size

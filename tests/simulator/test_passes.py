@@ -1,0 +1,99 @@
+"""Slow sites under lookahead, which start early or pass the token on."""
+
+from collections import Counter
+from statistics import fmean, median
+
+import pytest
+
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.protocol.records import Kind
+from parallax_walk.testbed.simulator.schedule import SimulatedFault
+from tests.simulator.scripted import ScriptedSimulation
+
+VISIT_S = 0.4
+
+
+def create_simulation(site_count, depth, slowdown=1.0, seed=0, **options):
+    """Site 0 has `slowdown` from the end of the start-up on."""
+    simulation = ScriptedSimulation(
+        site_count, seed, lookahead_depth=depth, walk=WalkSettings(), **options
+    )
+    simulation.get_visit_s = lambda site: VISIT_S * (slowdown if site == 0 else 1)
+    return simulation
+
+
+def collect_records(simulation, duration_s):
+    first_slot = len(simulation.checker.chosen)
+    simulation.loop.run_for(duration_s)
+    return simulation.checker.chosen[first_slot:]
+
+
+def list_authors(records, kind):
+    return [record.author for record in records if record.kind is kind]
+
+
+def get_age(record):
+    return record.step - 1 - record.visit.ancestor.step
+
+
+@pytest.mark.parametrize("depth", [1, 4, 12])
+def test_like_sites_never_pass_and_their_mean_age_is_the_depth(depth):
+    simulation = create_simulation(24, depth)
+    simulation.loop.run_for(3)
+    records = collect_records(simulation, 6)
+    updates = [record for record in records if record.visit]
+    assert list_authors(records, Kind.PASS) == []
+    assert fmean(map(get_age, updates)) == pytest.approx(depth, rel=0.2)
+    assert len(updates) * VISIT_S / 6 >= 0.7 * (depth + 1)
+
+
+@pytest.mark.parametrize(("slowdown", "seed"), [(2.0, 0), (2.0, 4), (4.0, 0)])
+def test_site_known_to_be_slow_starts_early_instead_of_passing(slowdown, seed):
+    simulation = create_simulation(24, 3, slowdown, seed)
+    simulation.wait_for_saves(72)
+    records = collect_records(simulation, 12)
+    ages = [get_age(record) for record in records if record.visit and record.author == 0]
+    assert list_authors(records, Kind.PASS) == []
+    assert len(ages) >= 3 and min(ages) >= 0.7 * slowdown * 4 - 1
+    assert fmean(get_age(item) for item in records if item.visit) == pytest.approx(3.5, abs=0.5)
+    assert simulation.event_counts["early_visit_dropped"] == 0
+
+
+@pytest.mark.parametrize("slowdown", [30.0, 1000.0])
+def test_very_slow_or_hung_site_leaves_the_others_their_rate(slowdown):
+    rates = []
+    for item in (1.0, slowdown):
+        simulation = create_simulation(16, 4, item)
+        simulation.machines[0].is_trainer_hung = item == 1000
+        simulation.loop.run_for(8)
+        records = collect_records(simulation, 30)
+        rates.append(len(list_authors(records, Kind.UPDATE)))
+    assert rates[1] >= 0.95 * rates[0]
+    assert set(list_authors(records, Kind.PASS)) == {0}
+    assert (0 in list_authors(records, Kind.UPDATE)) == (slowdown == 30)
+    assert simulation.event_counts["early_visit_dropped"] == 0
+
+
+@pytest.mark.parametrize(("site_count", "depth"), [(5, 4), (8, 64), (16, 12)])
+def test_site_that_is_eight_times_slower_has_a_quarter_of_the_updates(site_count, depth):
+    simulation = create_simulation(site_count, depth, 8.0)
+    simulation.loop.run_for(4)
+    counts = Counter(list_authors(collect_records(simulation, 20), Kind.UPDATE))
+    assert counts[0] >= median(counts.values()) // 4 > 3
+    assert simulation.event_counts["early_visit_dropped"] == 0
+
+
+def test_hung_sites_do_not_fill_the_ledger_with_passes():
+    simulation = create_simulation(6, 5)
+    for machine in simulation.machines:
+        machine.is_trainer_hung = True
+    simulation.loop.run_for(8)
+    assert 0 < len(collect_records(simulation, 10)) <= 10 * 6 / VISIT_S
+
+
+def test_adding_a_site_drops_no_visit():
+    simulation = create_simulation(12, 8, faults=(SimulatedFault(0.0, "add_site", "random", None),))
+    simulation.wait_for_saves(20)
+    assert simulation.authority.add_site()
+    assert 11 in list_authors(collect_records(simulation, 8), Kind.UPDATE)
+    assert simulation.event_counts["early_visit_dropped"] == 0

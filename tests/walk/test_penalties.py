@@ -1,0 +1,54 @@
+import pytest
+
+from parallax_walk.protocol.records import Holder
+from parallax_walk.walk.penalties import charge_delay, find_exclusions, remove_paid_penalties
+from parallax_walk.walk.state import (
+    MAX_PENALTY_COUNT,
+    WalkState,
+    decode_walk_state,
+    encode_walk_state,
+)
+
+HOLDER, SITES = Holder(2, 77), frozenset(range(9))
+
+
+def list_exclusions(state, now_ms, sites=SITES):
+    return find_exclusions(state, sites, lambda holder: holder.boot_id == 77, now_ms)
+
+
+def test_first_brief_delay_is_free_and_a_second_excludes_until_both_are_paid():
+    state = charge_delay(WalkState(), HOLDER, 4000, 0)
+    assert list_exclusions(state, 0) == {}
+    state = charge_delay(state, HOLDER, 1000, 28_000)
+    assert list_exclusions(state, 28_000) == {2: 132_000}
+    assert list_exclusions(state, 160_000) == {}
+    assert remove_paid_penalties(state, 160_000) == state
+    assert remove_paid_penalties(state, 292_000) == WalkState()
+
+
+@pytest.mark.parametrize("delay_ms", [1000, 4000, 30_000])
+def test_site_that_delays_every_turn_takes_at_most_a_twentieth_of_a_day(delay_ms):
+    state, now_ms, lost_ms = WalkState(), 0, 0
+    while now_ms < 86_400_000:
+        now_ms, lost_ms = now_ms + delay_ms, lost_ms + delay_ms
+        state = charge_delay(state, HOLDER, delay_ms, now_ms)
+        exclusion_ms = list_exclusions(state, now_ms).get(2, 0)
+        assert exclusion_ms <= 600_000
+        now_ms += exclusion_ms
+    assert lost_ms <= 0.05 * now_ms
+
+
+def test_neither_an_earlier_process_nor_half_of_the_sites_are_excluded():
+    assert list_exclusions(charge_delay(WalkState(), Holder(2, 76), 9000, 0), 0) == {}
+    state = charge_delay(charge_delay(WalkState(), HOLDER, 9000, 0), Holder(3, 77), 9000, 0)
+    assert list_exclusions(state, 0, frozenset(range(5))).keys() == {2, 3}
+    assert list_exclusions(state, 0, frozenset(range(4))) == {}
+
+
+def test_state_keeps_the_largest_debts():
+    state = WalkState()
+    for site in range(100):
+        state = charge_delay(state, Holder(site, 77), 1000 + site * 37 % 100, 0)
+    assert len(state.penalties) == MAX_PENALTY_COUNT
+    assert min(item.holder.site * 37 % 100 for item in state.penalties) == 100 - MAX_PENALTY_COUNT
+    assert decode_walk_state(encode_walk_state(state)) == state
