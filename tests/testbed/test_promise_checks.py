@@ -131,7 +131,7 @@ def test_wait_of_a_faulted_site_counts_from_its_return(
     ("fields", "promises"),
     [
         ({}, []),
-        ({"max_age": 5}, ["lookahead"]),
+        ({"max_age": 65}, ["lookahead"]),
         ({"max_age": 0}, ["lookahead"]),
         ({"overtaken_count": 1}, ["lookahead"]),
         ({"step": 2, "weights_hash": b"r" * 32}, ["lookahead"]),
