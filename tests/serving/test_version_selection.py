@@ -37,7 +37,7 @@ def test_best_export_survives_a_newer_read_during_each_download(
     client = Client(start_server(backend).url, state_directory=tmp_path)
     store, fetch_versions = (
         StepStore(tmp_path, backend.manifest.genesis.hash.hex()),
-        client._fetch_versions,
+        client._request_versions,
     )
     copy_file = shutil.copyfileobj
 
@@ -51,7 +51,7 @@ def test_best_export_survives_a_newer_read_during_each_download(
         return replace(body, data=[best, replace(newest, step=max(20, store.read_step()))])
 
     monkeypatch.setattr(shutil, "copyfileobj", copy_during_a_read)
-    client._fetch_versions = fetch_current_versions
+    client._request_versions = fetch_current_versions
     assert client.export_best_version(tmp_path / "adapters").name.endswith("10")
 
 
