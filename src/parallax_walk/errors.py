@@ -17,6 +17,10 @@ class InvalidMessageError(ParallaxError):
     """A peer sent bytes that are malformed or fail verification."""
 
 
+class UnknownTagError(InvalidMessageError):
+    """A message has a type that a later release added."""
+
+
 class UnknownSiteError(InvalidMessageError):
     """A record names a site that only a newer manifest can list."""
 

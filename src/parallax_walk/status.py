@@ -14,6 +14,7 @@ REKEY_FIX = "run `parallax site rekey`, and send the request to the authority"
 class PauseCause(StrEnum):
     REMOVED = "removed"
     REVOKED = "revoked"
+    OUTDATED_RELEASE = "outdated_release"
     MANIFEST_CONFLICT = "manifest_conflict"
     FORK = "fork"
     NEEDS_RECOVERY = "needs_recovery"
@@ -50,6 +51,8 @@ class SiteStatus(msgspec.Struct, frozen=True):
     # False also while its disk takes no writes, or the committee names it under a former voter id.
     # A site that only has to catch up counts as able to vote.
     can_vote: bool = True
+    # The lowest and highest level of its release when it was last seen, if this node has seen it.
+    protocol_levels: tuple[int, int] | None = None
 
 
 class VersionStatus(msgspec.Struct, frozen=True):
@@ -150,3 +153,9 @@ class NodeStatus(msgspec.Struct, frozen=True):
     inference_error: str | None = None
     # Why and how the walk is slowed to save privacy budget. None at full speed.
     pacing_notice: str | None = None
+    # The level of the newest record, that which the manifest orders, and this release's highest.
+    protocol_level: int = 1
+    ordered_protocol_level: int = 1
+    max_protocol_level: int = 1
+    # Set if this release lacks the ordered level.
+    release_error: str | None = None

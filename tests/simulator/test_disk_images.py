@@ -64,7 +64,8 @@ def test_as_many_rollbacks_as_the_limit_lose_saves_unless_they_are_guarded(site_
 
 
 def test_one_reachable_disk_that_has_the_saves_outweighs_images_of_all_others():
-    simulation = ScriptedSimulation(12)
+    # Its certificate can expose four images. Of 12 members, the rest are no replacement quorum.
+    simulation = ScriptedSimulation(16)
     images = simulation.create_backups()
     simulation.wait_for_saves(8)
     intact = next(reversed(simulation.checker.saved.values())).next_holder.site

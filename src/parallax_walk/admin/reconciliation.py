@@ -240,6 +240,7 @@ def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = 
         sites=sites,
         links=links,
         generation=generation,
+        protocol_level=max(kept.protocol_level, incoming.protocol_level),
     )
     return set_histories(merge_version_orders(merged, incoming, base), histories)
 

@@ -37,6 +37,13 @@ def format_required_sites(status: NodeStatus) -> str:
     return f"{text}, or possibly fewer or others" if status.has_alternative_sites else text
 
 
+def format_protocol_level(status: NodeStatus) -> str:
+    text = f"level {status.protocol_level}; this release supports up to {status.max_protocol_level}"
+    if status.ordered_protocol_level > status.protocol_level:
+        text += f"; level {status.ordered_protocol_level} starts once enough sites support it"
+    return text
+
+
 def format_status(status: NodeStatus) -> str:
     trainer_state = "ready" if status.is_trainer_ready else "loading the model"
     expiry = status.certificate_expiry
@@ -71,5 +78,6 @@ def format_status(status: NodeStatus) -> str:
         "storage": status.storage_error or "ok",
         "certificate": status.certificate_error or validity,
         "manifest": f"serial {status.manifest_serial}",
+        "protocol": status.release_error or format_protocol_level(status),
     }
     return "\n".join(f"{label:<16}{value}" for label, value in rows.items() if value)

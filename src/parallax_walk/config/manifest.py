@@ -131,6 +131,8 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The versions that every site keeps, and those that no site serves. Both are sorted by step.
     retained_versions: tuple[VersionOrder, ...] = ()
     withdrawn_versions: tuple[VersionOrder, ...] = ()
+    # The level to which the walk moves once enough sites support it. It never falls.
+    protocol_level: int = 1
     # The hash of the signed text, set by decoding. It is empty within that text.
     digest: bytes = b""
 

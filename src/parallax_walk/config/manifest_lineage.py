@@ -63,6 +63,10 @@ def check_successor(old: Manifest, new: Manifest) -> None:
         raise ConfigurationError(
             f"manifest generation {new.generation} is below the current generation {old.generation}"
         )
+    if new.protocol_level < old.protocol_level:
+        raise ConfigurationError(
+            f"the manifest lowers protocol_level from {old.protocol_level} to {new.protocol_level}"
+        )
     if len(new.sites) < len(old.sites):
         raise ConfigurationError(
             f"the manifest lists {len(new.sites)} sites, fewer than the current {len(old.sites)}"

@@ -6,8 +6,10 @@ when a later release adds fields with defaults.
 """
 
 import codecs
+from typing import Any
 
 import msgspec
+import msgspec.inspect
 from blake3 import blake3
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
@@ -17,6 +19,7 @@ from parallax_walk.config.keys import get_public_key
 from parallax_walk.config.manifest import MANIFEST_FORMAT_VERSION, Manifest
 from parallax_walk.config.manifest_validation import validate_manifest
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol import levels
 from parallax_walk.protocol.record_format_1 import wrap_records
 
 MAX_SIGNED_MANIFEST_BYTES = 16 * 2**20
@@ -34,6 +37,12 @@ class _Envelope(msgspec.Struct, frozen=True):
 def sign_manifest(manifest: Manifest, ca_key: Ed25519PrivateKey) -> bytes:
     """Return the contents of `manifest.json`. An invalid manifest raises ConfigurationError."""
     validate_manifest(manifest)
+    if manifest.protocol_level > (highest := levels.SUPPORTED_LEVELS.highest):
+        # It would drop the fields that it does not know.
+        raise ConfigurationError(
+            f"this release supports protocol levels up to {highest}, so it cannot sign a manifest "
+            f"of level {manifest.protocol_level}; install a later release"
+        )
     body = msgspec.json.encode(msgspec.structs.replace(manifest, digest=b""))
     _decode_manifest(body)
     signature = ca_key.sign(_SIGNATURE_CONTEXT + body)
@@ -93,6 +102,28 @@ def _decode_manifest(body: bytes) -> Manifest:
             value = wrap_records(msgspec.json.decode(fields[name]))
             fields[name] = msgspec.Raw(msgspec.json.encode(value))
         fields["digest"] = msgspec.Raw(msgspec.json.encode(blake3(body).digest(_DIGEST_SIZE)))
-        return msgspec.json.decode(msgspec.json.encode(fields), type=Manifest)
+        text = msgspec.json.encode(fields)
+        level = msgspec.json.decode(fields.get("protocol_level", b"1"), type=int)
+        if level > levels.SUPPORTED_LEVELS.highest:
+            manifest_type = msgspec.inspect.type_info(Manifest)
+            text = msgspec.json.encode(
+                _drop_unknown_fields(msgspec.json.decode(text), manifest_type)
+            )
+        return msgspec.json.decode(text, type=Manifest)
     except msgspec.DecodeError as error:
         raise ConfigurationError(f"the manifest is invalid for this release: {error}") from None
+
+
+def _drop_unknown_fields(value: Any, value_type: msgspec.inspect.Type) -> Any:
+    """Such fields apply only at their level, at which this release takes no part."""
+    match value_type, value:
+        case msgspec.inspect.StructType(fields=fields), dict():
+            types = {field.encode_name: field.type for field in fields}
+            known = {name: item for name, item in value.items() if name in types}
+            return {name: _drop_unknown_fields(item, types[name]) for name, item in known.items()}
+        case msgspec.inspect.VarTupleType(item_type=item_type), list():
+            return [_drop_unknown_fields(item, item_type) for item in value]
+        case msgspec.inspect.UnionType(types=alternatives), _:
+            for alternative in alternatives:
+                value = _drop_unknown_fields(value, alternative)
+    return value

@@ -83,6 +83,9 @@ class ManifestKeeper:
         self._replica.writer.set_value(get_manifest_key(*manifest.identifier), self.signed_manifest)
         recovery = select_history(manifest, self._replica.anchor).recovery
         self._replica.apply_input(InstallManifest(manifest.generation, recovery))
+        # Only a recovery, or a later release before a downgrade, brings an unsupported record.
+        for chain in (self._replica.latest.chain, self._replica.state.acceptor.chain):
+            self._context.upgrades.observe_level(chain.tail.protocol_level)
         self._replica.writer.call_when_stored(self._context.request_poll)
 
     def offer_manifests(self, neighbor: int, status: NeighborStatus) -> None:
@@ -137,6 +140,7 @@ class ManifestKeeper:
         # Neighbors that the manifest removes get it before their links close.
         self._offer_to_all()
         context.network.apply_manifest(manifest)
+        context.upgrades.apply_manifest(manifest)
         context.host.apply_manifest(manifest)
         self.store_manifest()
         context.request_poll()

@@ -70,6 +70,10 @@ def get_node_status(
         pause_cause=pause.cause if pause else None,
         required_site_count=pause.site_count if pause else 0,
         has_alternative_sites=pause is not None and pause.has_alternatives,
+        protocol_level=anchor.protocol_level,
+        ordered_protocol_level=context.manifest.protocol_level,
+        max_protocol_level=context.upgrades.supported_levels.highest,
+        release_error=context.upgrades.describe_outdated_release(),
     )
 
 
@@ -84,6 +88,7 @@ def list_site_statuses(site: SiteEngine) -> list[SiteStatus]:
             is_trainable=index in view.trainable,
             manifest_serial=known[index].manifest_serial if index in known else 0,
             live_neighbors=_get_site_ids(context, [edge.neighbor for edge in view.edges[index]]),
+            protocol_levels=known[index].levels if index in known else None,
         )
         for index in sorted(view.members)
     ]
