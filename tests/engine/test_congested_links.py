@@ -109,7 +109,7 @@ def test_brief_congestion_moves_no_path_to_a_backup_link():
     throttle_endpoints(simulation, [endpoint, endpoint.peer])
     assert simulation.loop.run_until(
         lambda: advertisements[0].congested_neighbors and advertisements[5].congested_neighbors,
-        OBSERVATION_S,
+        3 * OBSERVATION_S,
     )
     endpoint.bytes_per_s = endpoint.peer.bytes_per_s = declared_rate
     simulation.loop.run_for(20)

@@ -80,7 +80,8 @@ def test_fuzzed_link_message_raises_only_invalid_message_error():
     decoded_count = 0
     for _ in range(20_000):
         with contextlib.suppress(InvalidMessageError):
-            decode_link_message(mutate_bytes(generator, encoded)[: generator.randrange(200)])
+            mutated = mutate_bytes(generator, encoded)
+            decode_link_message(mutated[: generator.randrange(len(encoded) + 20)])
             decoded_count += 1
     assert 0 < decoded_count < 20_000
 

@@ -54,7 +54,10 @@ def create_replica_state(site, voter_id):
 def learn_chain(state, chain):
     """Every signature is valid."""
     environment = SimpleNamespace(
-        manifest_serial=0, site_keys=[[b""]] * 7, verify_signature=lambda *args: True
+        manifest_serial=0,
+        max_protocol_level=1,
+        site_keys=[[b""]] * 7,
+        verify_signature=lambda *args: True,
     )
     return apply_input(state, LearnChain(chain), environment).state
 

@@ -53,6 +53,7 @@ class Site:
         self.site_keys = cluster.site_keys
         self.manifest_serial = self.time = 0
         self.is_connected = self.can_write = True
+        self.max_protocol_level = 1
         # While False, durable outputs wait, and a restart loses the changes.
         self.finishes_writes = True
         self.stores_weights = self.expects_saves = True

@@ -28,6 +28,7 @@ from parallax_walk.cli.api_options import (
 from parallax_walk.cli.calibrate import calibrate_training
 from parallax_walk.cli.reconcile import reconcile_manifests
 from parallax_walk.cli.recover import sign_recovery
+from parallax_walk.cli.upgrade import order_upgrade
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.status import PauseCause
 
@@ -191,6 +192,7 @@ def show_manifest(
         "name": manifest.name,
         "serial": manifest.serial,
         "generation": manifest.generation,
+        "protocol_level": manifest.protocol_level,
         "genesis_hash": manifest.genesis.hash.hex(),
         "model": manifest.model.name,
         "revision": manifest.model.revision,
@@ -281,7 +283,7 @@ def _format_topology(report: "TopologyReport") -> list[str]:
 
 
 consortium_app = typer.Typer(
-    help="Sign and push the manifest. Only push, rollback and reconcile contact a node.",
+    help="Sign and push the manifest. Only push, rollback, upgrade and reconcile contact a node.",
     no_args_is_help=True,
 )
 
@@ -314,5 +316,6 @@ consortium_app.command("rollback")(versions.order_rollback)
 consortium_app.command("retain")(versions.retain_version)
 consortium_app.command("release")(versions.release_version)
 consortium_app.command("withdraw")(versions.withdraw_version)
+consortium_app.command("upgrade")(order_upgrade)
 consortium_app.command("reconcile")(reconcile_manifests)
 consortium_app.command("sign-recovery")(sign_recovery)

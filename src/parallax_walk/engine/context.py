@@ -11,6 +11,7 @@ from parallax_walk.engine.host import Host
 from parallax_walk.engine.routing.congestion import CongestionMonitor
 from parallax_walk.engine.routing.network import Network
 from parallax_walk.engine.suspensions import SuspensionMonitor
+from parallax_walk.engine.upgrades import Upgrades
 from parallax_walk.engine.visits.backoff import VisitBackoff
 from parallax_walk.protocol import quorums
 from parallax_walk.protocol.records import Certificate, Holder, MemberList, Record, Voter
@@ -33,6 +34,7 @@ class Context:
         self.voter, self.witnessed = Voter(site, 0), manifest.genesis
         self.network = Network(host, site, manifest)
         self.topology = self.network.topology
+        self.upgrades = Upgrades(self.topology, manifest, self.get_time)
         self.disk = DiskQueue(host)
         self.random = Random(host.boot_id)
         self.visit_backoff = VisitBackoff(self.get_time)

@@ -54,6 +54,10 @@ class ManifestInstalled(Event, frozen=True):
     serial: int
 
 
+class ProtocolLevelActivated(Event, frozen=True):
+    protocol_level: int
+
+
 class ManifestConflictDetected(AlarmEvent, frozen=True):
     cause: str
 

@@ -1,10 +1,12 @@
 """The messages between sites, beside `protocol.messages`. Tags and field order are fixed."""
 
+from typing import get_args
+
 import msgspec
 
 from parallax_walk.config.manifest import ManifestIdentifier
 from parallax_walk.engine.reservations.messages import ReservationMessage
-from parallax_walk.errors import InvalidMessageError
+from parallax_walk.errors import InvalidMessageError, UnknownTagError
 from parallax_walk.overlay.router import Branch
 from parallax_walk.overlay.topology import Advertisement
 from parallax_walk.protocol.chain import Chain, Proposal
@@ -220,4 +222,14 @@ def decode_message(payload: bytes | memoryview) -> Message:
     try:
         return _DECODER.decode(payload)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise InvalidMessageError(f"a message does not decode: {error}") from error
+        error_type = UnknownTagError if _has_unknown_tag(payload) else InvalidMessageError
+        raise error_type(f"a message does not decode: {error}") from error
+
+
+def _has_unknown_tag(payload: bytes | memoryview) -> bool:
+    try:
+        tag, *_ = msgspec.msgpack.decode(payload, type=list[msgspec.Raw])
+        known_tags = (item.__struct_config__.tag for item in get_args(_DECODER.type))
+        return msgspec.msgpack.decode(tag, type=int) not in known_tags
+    except (msgspec.DecodeError, ValueError, RecursionError):
+        return False

@@ -59,6 +59,9 @@ def get_pause(
         return Pause(PauseCause.REVOKED, reason)
     if key_error is not None:
         return Pause(PauseCause.REVOKED, f"{key_error}; the walk may be running elsewhere")
+    upgrades = context.upgrades
+    if upgrades.is_left_behind or (upgrades.is_outdated and not replica.is_active):
+        return Pause(PauseCause.OUTDATED_RELEASE, str(upgrades.describe_outdated_release()))
     if context.manifest_conflict is not None:
         return Pause(PauseCause.MANIFEST_CONFLICT, context.manifest_conflict)
     if manifest.generation > replica.anchor.generation:

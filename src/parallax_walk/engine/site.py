@@ -273,7 +273,8 @@ class SiteEngine:
         )
 
     def _advertise(self) -> None:
-        is_available = self.replica.is_caught_up and not self.context.is_draining
+        is_retired = self.context.upgrades.should_retire
+        is_available = self.replica.is_caught_up and not (self.context.is_draining or is_retired)
         voter_id = self.replica.advertised_voter_id
         state, can_write = self.replica.state, self.replica.environment.can_write
         is_durable = is_available and can_write and voter_id != 0
@@ -295,7 +296,8 @@ class SiteEngine:
             is_faulty=self.context.visit_backoff.fault is not None,
             is_stale=state.is_stale,
             is_catching_up=can_write and not (state.is_caught_up or state.is_stale),
-            is_unstable=self.context.suspensions.is_unstable,
+            is_unstable=self.context.suspensions.is_unstable or is_retired,
+            levels=self.context.upgrades.supported_levels,
             is_durable=is_durable,
             is_witness=can_write and not state.identity.has_lost_state,
             has_slow_disk=has_slow_disk,

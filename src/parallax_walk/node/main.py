@@ -105,7 +105,9 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
                 partial(_get_pushed_serial, site),
             ),
             partial(host.clock.invoke_callback, site.set_link_outage),
+            site.context.upgrades.observe_level,
         )
+        _follow_protocol_level(site, host)
         api = ApiServer(config, SiteBackend(site, host, config))
         host.evaluator = WorkerEvaluator(api.inference, host.clock, consent, backup)
         host.worker_clients += [trainer_client, api.inference]
@@ -122,6 +124,17 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         stack.callback(host.evaluator.cancel_evaluation)
         await stop_requested.wait()
         await _drain_site(site, host.links)
+
+
+def _follow_protocol_level(site: SiteEngine, host: AsyncioHost) -> None:
+    def update_links(records: object) -> None:
+        if (level := site.context.witnessed.protocol_level) != host.links.protocol_level:
+            host.links.protocol_level = level
+            site.context.log_event(events.ProtocolLevelActivated(level))
+            host.clock.call_later(0, partial(host.links.set_protocol_level, level))
+
+    host.links.protocol_level = site.context.witnessed.protocol_level
+    site.replica.add_witness_listener(update_links)
 
 
 def _get_pushed_serial(site: SiteEngine) -> int:

@@ -22,6 +22,7 @@ from parallax_walk.overlay.link_messages import (
     LinkHello,
     LinkMessage,
     create_hello,
+    find_level_refusal,
     verify_hello,
 )
 from parallax_walk.overlay.manifest_exchange import ManifestExchange, is_offer_acceptable
@@ -37,6 +38,10 @@ class HandshakeOwner(Protocol):
     genesis_hash: bytes
     manifest: Manifest
     manifest_exchange: ManifestExchange | None
+    protocol_level: int
+
+    def observe_peer_level(self, level: int) -> None:
+        """A member that the manifest admits has witnessed a record of `level`."""
 
     def authorize_identity(self, identity: PeerIdentity) -> int:
         """Return the peer's site index, or raise LinkRefusedError."""
@@ -128,6 +133,8 @@ class Handshake(ConnectionHandler):
                 self.round_trip_s = time.monotonic() - self._hello_sent_at
             else:
                 self._send_hello()
+            if self._refusal is None:
+                self._owner.observe_peer_level(message.protocol_level)
             self._refusal = self._refusal or self._find_refusal(message)
             if self._refusal is not None:
                 if not self._start_manifest_exchange():
@@ -137,6 +144,9 @@ class Handshake(ConnectionHandler):
             else:
                 self._owner.handle_hello(self)
         elif isinstance(message, Accept) and self._has_hello and self._refusal is None:
+            # So can the level.
+            if refusal := find_level_refusal(self._owner.protocol_level, self.peer_hello):
+                raise refusal
             self._owner.handle_accept(self)
         else:
             super().handle_link_message(message)
@@ -156,6 +166,8 @@ class Handshake(ConnectionHandler):
     def _find_refusal(self, hello: LinkHello) -> LinkRefusedError | None:
         if hello.refusal is not None:
             return LinkRefusedError(f"refused by the peer: {hello.refusal}")
+        if refusal := find_level_refusal(self._owner.protocol_level, hello):
+            return refusal
         own, other = self._site_indexes, hello.site_indexes
         if own and other and own != other[::-1]:
             return LinkRefusedError(
@@ -189,7 +201,8 @@ class Handshake(ConnectionHandler):
             hello = create_hello(owner.genesis_hash, refusal=str(self._refusal))
         if owner.manifest_exchange is not None:
             hello = replace(hello, pushed_serial=owner.manifest_exchange.get_pushed_serial())
-        self.connection.send_link_message(replace(hello, manifest_serial=owner.manifest.serial))
+        fields = {"manifest_serial": owner.manifest.serial, "protocol_level": owner.protocol_level}
+        self.connection.send_link_message(replace(hello, **fields))
 
     async def _connect_socket(self, address: str, proxy_url: str | None) -> None:
         try:

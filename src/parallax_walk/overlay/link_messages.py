@@ -7,11 +7,12 @@ import msgspec
 
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.overlay.tls import LinkRefusedError
+from parallax_walk.protocol import levels
+from parallax_walk.protocol.levels import LevelRange
 
 # The layout of LinkHello. Every release reads it, so that a refusal can explain the other versions.
 HANDSHAKE_VERSION = 1
-# The version of the messages between sites. Relays pass messages on unchanged, so it cannot differ
-# from link to link.
+# Distinguishes the releases before 0.6.0. Later ones keep it, and change their protocol level.
 WIRE_VERSION = 5
 _LAST_RELEASES_BY_WIRE_VERSION = {1: "0.2.0", 2: "0.3.0", 3: "0.4.0", 4: "0.5.0"}
 
@@ -39,6 +40,9 @@ class LinkHello(msgspec.Struct, frozen=True, tag="hello"):
     site_indexes: tuple[int, int] | None = None
     # The highest serial that the sender knows to have reached the running consortium.
     pushed_serial: int = 0
+    # What the sender's release supports, and the level of its newest witnessed record.
+    levels: LevelRange = LevelRange(1, 1)
+    protocol_level: int = 1
 
 
 class Accept(msgspec.Struct, frozen=True, tag="accept"):
@@ -72,8 +76,22 @@ def decode_link_message(data: bytes) -> LinkMessage:
 
 
 def create_hello(genesis_hash: bytes, **fields: Any) -> LinkHello:
-    return LinkHello(
-        HANDSHAKE_VERSION, genesis_hash, time.time(), wire_versions=(WIRE_VERSION,), **fields
+    fields |= {"wire_versions": (WIRE_VERSION,), "levels": levels.SUPPORTED_LEVELS}
+    return LinkHello(HANDSHAKE_VERSION, genesis_hash, time.time(), **fields)
+
+
+def find_level_refusal(protocol_level: int, hello: LinkHello) -> LinkRefusedError | None:
+    """Both releases must support a level that neither site has left. This one is at the first."""
+    own, other = levels.SUPPORTED_LEVELS, hello.levels
+    level = max(protocol_level, hello.protocol_level, own.lowest, other.lowest)
+    if level <= min(own.highest, other.highest):
+        return None
+    name, highest = (
+        ("this site", own.highest) if level > own.highest else ("the peer", other.highest)
+    )
+    return LinkRefusedError(
+        f"the link needs protocol level {level}, and the release of {name} supports up to "
+        f"{highest}; install a later release there"
     )
 
 

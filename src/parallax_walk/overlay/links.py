@@ -24,6 +24,7 @@ from parallax_walk.overlay.link_messages import (
     LinkMessage,
     SilenceReport,
     create_hello,
+    find_level_refusal,
 )
 from parallax_walk.overlay.liveness import (
     HEARTBEAT_TICK_COUNT,
@@ -123,6 +124,7 @@ class LinkLayer:
         on_link_change: Callable[[int, bool], None],
         manifest_exchange: ManifestExchange,
         on_outage_change: Callable[[bool], None] = lambda has_outage: None,
+        observe_peer_level: Callable[[int], None] = lambda level: None,
     ) -> None:
         self.genesis_hash = manifest.genesis.hash
         self.manifest_exchange: ManifestExchange | None = manifest_exchange
@@ -130,6 +132,7 @@ class LinkLayer:
         self.revoked_serials: set[str] = set()
         # Those whose key a peer's manifest has replaced.
         self.replaced_serials: set[str] = set()
+        self.protocol_level, self.observe_peer_level = 1, observe_peer_level
         self._config = config
         self._site = site
         self._on_frame = on_frame
@@ -194,6 +197,14 @@ class LinkLayer:
             self._start_dialing(neighbor)
         # The scheduler's timer was set for the previous rates.
         self._scheduler.send_backlog()
+
+    def set_protocol_level(self, level: int) -> None:
+        """Close the links to sites whose release lacks `level`."""
+        self.protocol_level = level
+        for neighbor in list(self._neighbors.values()):
+            hello = neighbor.last_hello
+            if neighbor.link and hello and (refusal := find_level_refusal(level, hello)):
+                neighbor.link.connection.close_connection(refusal)
 
     def has_queued_frames(self, max_priority: int) -> bool:
         return self._scheduler.has_frames(max_priority)

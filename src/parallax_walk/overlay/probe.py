@@ -42,7 +42,11 @@ class _Prober:
         self.clock_skew_s = 0.0
         self.manifest = manifest
         self.manifest_exchange: ManifestExchange | None = None
+        self.protocol_level = 1
         self._neighbors = neighbors
+
+    def observe_peer_level(self, level: int) -> None:
+        pass
 
     def authorize_identity(self, identity: PeerIdentity) -> int:
         return authorize_peer(identity, self.manifest, self._neighbors)

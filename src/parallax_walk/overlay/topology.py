@@ -5,6 +5,7 @@ import dataclasses
 import msgspec
 from blake3 import blake3
 
+from parallax_walk.protocol.levels import LevelRange
 from parallax_walk.protocol.records import Holder, Rank, Voter
 from parallax_walk.walk.link_rates import SiteEdges, find_links_with_slow_detours
 from parallax_walk.walk.view import UNSTABLE_DELAY_S, NetworkView
@@ -38,13 +39,18 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_witness: bool = False
     # The site's last visit gave a result that no healthy machine can give.
     is_faulty: bool = False
+    levels: LevelRange = LevelRange(1, 1)
+    # Later releases put their fields here, because relays drop appended ones. Keep it last.
+    extensions: bytes = b""
 
 
 def _hash_advertisement(advertisement: Advertisement) -> int:
-    return int.from_bytes(blake3(msgspec.msgpack.encode(advertisement)).digest(length=7))
+    """Cover only the fields that every relay keeps, so that its copy equals the original."""
+    fields = msgspec.structs.astuple(advertisement)[: len(Advertisement.__struct_fields__)]
+    return int.from_bytes(blake3(msgspec.msgpack.encode(fields)).digest(length=7))
 
 
-def _rank_advertisement(advertisement: Advertisement) -> tuple[int, int, int]:
+def rank_advertisement(advertisement: Advertisement) -> tuple[int, int, int]:
     """The hash breaks a tie, so a false copy either loses or reaches its site, which outbids it."""
     return advertisement.sequence, advertisement.boot_id, _hash_advertisement(advertisement)
 
@@ -78,7 +84,7 @@ class Topology:
         site = advertisement.site
         known = self.advertisements.get(site)
         if known is not None:
-            if advertisement == known or _rank_advertisement(advertisement) < _rank_advertisement(
+            if advertisement == known or rank_advertisement(advertisement) <= rank_advertisement(
                 known
             ):
                 return False

@@ -33,6 +33,9 @@ class Environment(Protocol):
     def manifest_serial(self) -> int: ...
 
     @property
+    def max_protocol_level(self) -> int: ...
+
+    @property
     def site_keys(self) -> Sequence[Sequence[bytes]]:
         """The public keys in the manifest, by site index."""
 

@@ -170,7 +170,9 @@ def receive_fork_proof(ready: Ready, environment: Environment, fork: Fork) -> No
 
 
 def is_chain_usable(environment: Environment, chain: Chain) -> bool:
-    """Return False if `chain` needs a newer manifest. Raise if it is malformed."""
+    """Return False if `chain` needs a newer manifest or release. Raise if it is malformed."""
+    if chain.entries and chain.tail.protocol_level > environment.max_protocol_level:
+        return False
     if chain.entries and chain.tail.manifest_serial > environment.manifest_serial:
         return False
     try:

@@ -172,6 +172,8 @@ class Header(Extensible, frozen=True):
     inherited_list: MemberList | None = None
     # Whether the record is founding although it is not genesis. A child does not inherit this.
     is_refounding: bool = False
+    # The level of the children. A record that raises it closes its term. See `levels`.
+    protocol_level: int = 1
 
     def get_identity(self) -> Hashable:
         return Header

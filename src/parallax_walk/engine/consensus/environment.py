@@ -24,6 +24,7 @@ class SiteEnvironment:
         self._writer = writer
         self._weights = weights
         self.get_inventory = get_inventory
+        self.max_protocol_level = context.upgrades.supported_levels.highest
         self.get_membership = context.topology.get_view
 
     @property
@@ -40,7 +41,8 @@ class SiteEnvironment:
 
     @property
     def is_connected(self) -> bool:
-        return self._context.manifest_conflict is None and self.get_membership().has_majority
+        is_stopped = self._context.manifest_conflict or self._context.upgrades.is_left_behind
+        return not is_stopped and self.get_membership().has_majority
 
     @property
     def member_list(self) -> MemberList:

@@ -138,7 +138,8 @@ class HolderRole:
     def _can_commit_soon(self) -> bool:
         settings, chain = self._context.manifest.walk, self._replica.latest.chain
         is_idle = self._publisher.is_walk_idle(chain.tail)
-        max_count = 1 if is_idle else max(1, settings.max_slots_in_flight)
+        is_activating = chain.tail.protocol_level != chain.anchor.protocol_level
+        max_count = 1 if is_idle or is_activating else max(1, settings.max_slots_in_flight)
         voters = filter(self._context.topology.is_present, chain.anchor.child_acceptors)
         return chain.uncommitted_count < max_count and has_quorum(chain.anchor, voters)
 

@@ -7,7 +7,7 @@ import msgspec
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Advertisements
 from parallax_walk.engine.routing.neighbors import Neighbors
-from parallax_walk.overlay.topology import Advertisement
+from parallax_walk.overlay.topology import Advertisement, rank_advertisement
 from parallax_walk.protocol.records import Rank
 from parallax_walk.walk.state import MAX_SITE_COUNT
 
@@ -74,7 +74,8 @@ class LinkState:
                 continue
             if site == self._own.site:
                 # An advertisement of an earlier process must be outbid.
-                if advertisement.sequence >= self._own.sequence and advertisement != self._own:
+                is_other = rank_advertisement(advertisement) != rank_advertisement(self._own)
+                if advertisement.sequence >= self._own.sequence and is_other:
                     self._replace_own(advertisement.sequence + 1)
             elif 0 <= site < MAX_SITE_COUNT and self._topology.merge(advertisement):
                 self._unsent[site] = origin

@@ -9,7 +9,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine import events
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.messages import decode_message, encode_message
-from parallax_walk.errors import CorruptDataError, InvalidMessageError
+from parallax_walk.errors import CorruptDataError, InvalidMessageError, UnknownTagError
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.paths import Path, PathTree, SharedTree, choose_distributor, is_path_live
 from parallax_walk.overlay.router import Branch, Router, create_tree
@@ -59,6 +59,7 @@ class Network:
         self._bottleneck_edges: object = None
         self._bottleneck_expires_at = -math.inf
         self._queue_delay_s = 0.0
+        self._unknown_message_count = 0
         self._set_slow_rate()
 
     def apply_manifest(self, manifest: Manifest) -> None:
@@ -71,7 +72,7 @@ class Network:
 
     def get_traffic_counters(self) -> dict[str, int]:
         """Return the frames and bytes that this site has sent or relayed, by message type."""
-        router, counters = self._router, {}
+        router, counters = self._router, {"unknown_messages": self._unknown_message_count}
         for message_type in self._handlers:
             tag, name = encode_message(message_type.__struct_config__.tag), message_type.__name__
             if tag in router.frame_counts:
@@ -221,7 +222,12 @@ class Network:
 
     def _deliver_payload(self, origin: int, payload: memoryview) -> None:
         if 0 <= origin < len(self.topology.static_view.edges):
-            self._dispatch(origin, decode_message(payload))
+            try:
+                message = decode_message(payload)
+            except UnknownTagError:
+                self._unknown_message_count += 1
+            else:
+                self._dispatch(origin, message)
 
     def _dispatch(self, origin: int, message: Message) -> None:
         for handler in self._handlers[type(message)]:

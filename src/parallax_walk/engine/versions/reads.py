@@ -60,7 +60,9 @@ class Reads:
         reads, self._reads = self._reads, []
         versions, now = self._publisher.list_published(), self._context.get_time()
         alarm = self._replica.alarm
-        is_current = self._replica.is_caught_up and not self._publisher.may_lack_withdrawals()
+        # A site that is left behind never catches up.
+        is_caught_up = self._replica.is_caught_up or self._context.upgrades.is_outdated
+        is_current = is_caught_up and not self._publisher.may_lack_withdrawals()
         can_serve = is_current and alarm is None and bool(versions)
         for read in reads:
             if can_serve and read.min_step is not None and versions[-1].step >= read.min_step:
@@ -73,6 +75,8 @@ class Reads:
                 self._reads.append(read)
 
     def _explain_refusal(self, read: Read, versions: list[Version]) -> str:
+        if notice := self._context.upgrades.describe_outdated_release():
+            return notice
         if not self._replica.is_caught_up:
             return "this site has restarted and has not caught up with the network yet"
         if self._publisher.may_lack_withdrawals():

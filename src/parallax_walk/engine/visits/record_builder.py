@@ -95,12 +95,13 @@ class RecordBuilder:
         is_manifest_current = serial == context.manifest.serial
         if is_manifest_current:
             changes["memberships"] = context.plan_memberships(parent)
+            changes["next_acceptors"] = committee = self._choose_acceptors(chain, walk)
+            changes |= context.upgrades.plan_activation(chain, receiver, committee)
         return create_child(
             parent,
             kind,
             context.site,
             encode_walk_state(walk),
-            next_acceptors=self._choose_acceptors(chain, walk) if is_manifest_current else None,
             next_holder=context.topology.get_holder(receiver),
             weights_hash=current.weights_hash,
             manifest_serial=serial,
@@ -129,7 +130,7 @@ class RecordBuilder:
         parent = chain.tail
         if self._choose_versions(parent, self._get_version(parent)) != get_version_fields(parent):
             return True
-        return self.needs_other_acceptors(chain)
+        return self.needs_other_acceptors(chain) or self._context.upgrades.is_activation_due(chain)
 
     def needs_other_acceptors(self, chain: Chain) -> bool:
         if self._context.plan_memberships(chain.tail) != chain.tail.memberships:
