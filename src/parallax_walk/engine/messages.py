@@ -5,6 +5,7 @@ from typing import get_args
 import msgspec
 
 from parallax_walk.config.manifest import ManifestIdentifier
+from parallax_walk.engine.checkpoints.messages import CheckpointMessage
 from parallax_walk.engine.reservations.messages import ReservationMessage
 from parallax_walk.errors import InvalidMessageError, UnknownTagError
 from parallax_walk.overlay.router import Branch
@@ -207,6 +208,7 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | KeepWeights
     | WeightsKept
     | AncestryRequest
+    | CheckpointMessage
 )
 encode_message = msgspec.msgpack.Encoder().encode
 

@@ -6,6 +6,9 @@ timeouts and retries.
 """
 
 from parallax_walk.engine import events, timeouts
+from parallax_walk.engine.checkpoints.cached_diffs import DiffLog
+from parallax_walk.engine.checkpoints.distributor import Distributor
+from parallax_walk.engine.checkpoints.start_weights import StartWeights
 from parallax_walk.engine.consensus.coordinator import Coordinator
 from parallax_walk.engine.consensus.fork_checks import ForkChecks
 from parallax_walk.engine.consensus.holder_role import HolderRole
@@ -92,7 +95,12 @@ class SiteEngine:
             context, replica, weights, watchdog, proposer, self._surveys, notices
         )
         self._receiver = receiver = ReceiverRole(context, replica, weights)
-        self._lookahead = Lookahead(context, replica, weights, self.publisher)
+        self.diff_log = DiffLog(replica, weights, context.site)
+        self._start_weights = start_weights = StartWeights(context, replica, weights)
+        self._distributor = Distributor(
+            context, replica, weights, self.diff_log, start_weights.receive_own
+        )
+        self._lookahead = Lookahead(context, replica, start_weights, self.publisher)
         self._holder = HolderRole(
             context,
             replica,
@@ -192,6 +200,8 @@ class SiteEngine:
         self.weights.follow_chain(self.replica.latest.chain, self.replica.is_caught_up)
         self._prioritize_vote()
         self._lookahead.poll()
+        self._start_weights.poll()
+        self._distributor.poll()
         self._receiver.poll()
         self.weights.update_check.check_proposal(self.replica.latest)
         if self.replica.latest.chain.uncommitted_count:
@@ -269,6 +279,7 @@ class SiteEngine:
             or self._proposer.is_busy
             or self._replacer.is_candidate
             or self.weights.is_busy
+            or self._start_weights.is_busy
             or self.reads.is_busy
             or self.context.suspensions.is_measuring
         )

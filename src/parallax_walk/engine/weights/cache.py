@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from parallax_walk.adapter.codec import decode_weights, encode_weights
+from parallax_walk.adapter.update_batch import apply_encoded_updates
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.context import Context
 from parallax_walk.errors import CorruptDataError
@@ -50,6 +51,11 @@ ChildWeights = CachedWeights | UnappliedDiff
 
 def decode_and_verify(blob: bytes, base: Weights | None, weights_hash: bytes) -> CachedWeights:
     return verify_weights(decode_weights(blob, base), blob, base, weights_hash)
+
+
+def apply_and_verify(diffs: list[bytes], base: Weights, weights_hash: bytes) -> CachedWeights:
+    weights = apply_encoded_updates(base, diffs)
+    return CachedWeights(verify_weights(weights, b"", base, weights_hash).weights)
 
 
 def verify_weights(

@@ -1,0 +1,91 @@
+"""Which sites share a checkpoint, when they need it, and which acceptor sends it.
+
+journal/cohort-checkpoints.md has the measurements behind these values.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+
+from parallax_walk.engine.checkpoints.messages import Timing
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.visits.schedule import Schedule
+from parallax_walk.protocol.records import Record, compute_hash
+from parallax_walk.walk.slowdowns import get_slowdown
+
+# Several cohorts compute at any time, so that their checkpoints differ and no barrier forms.
+MIN_COMPUTING_COHORT_COUNT = 3
+MAX_COHORT_SIZE = 64
+# Up to this depth a site also gets the diffs after its checkpoint. That takes the commit and the
+# download out of the age of its update, which raises the rate, and costs more bytes.
+MAX_TAIL_DEPTH = 32
+TAIL_COHORT_SIZE = 8
+# A site gets a tail only if the diffs take at most this share of its link.
+MAX_TAIL_LINK_SHARE = 0.6
+# The time from a record's creation until an acceptor has encoded its weights.
+CHECKPOINT_DELAY_S = 0.25
+# An acceptor whose path is this many times slower than another's sends checkpoints last.
+SLOW_SOURCE_RATIO = 4
+# A second tree costs about two links, and a newer base saves about a fifth on each link.
+MIN_SEPARATE_GROUP_SIZE = 8
+
+
+def plan_timing(context: Context, schedule: Schedule) -> Timing:
+    """Return the timing for this site's next turn. A slow site joins an earlier cohort."""
+    site, interval_s, depth = context.site, schedule.interval_s, schedule.depth
+    distance, tail_distance = schedule.get_start_distance(site), None
+    typical_distance = distance / get_slowdown(schedule.walk, site)
+    if depth > MAX_TAIL_DEPTH:
+        # A power of two, so that a rising depth seldom separates sites that share a base.
+        size = 1 << max(1, depth // MIN_COMPUTING_COHORT_COUNT).bit_length() - 1
+        size = min(size, MAX_COHORT_SIZE)
+    else:
+        size, rate = TAIL_COHORT_SIZE, context.network.get_path_rate(site)
+        if not interval_s:
+            tail_distance = distance
+        else:
+            typical_distance += CHECKPOINT_DELAY_S / interval_s + size // 2
+        if schedule.record.diff_size / rate < MAX_TAIL_LINK_SHARE * interval_s:
+            lead_s, tail_distance = CHECKPOINT_DELAY_S + context.snapshot_size / rate, distance
+            distance += math.ceil(lead_s / interval_s) + size // 2
+    cohort = schedule.get_tour_index(site) // size - round((distance - typical_distance) / size)
+    return Timing(cohort, size, distance, tail_distance)
+
+
+def group_by_base(bases: Mapping[int, list[bytes | None]]) -> dict[bytes | None, list[int]]:
+    """Assign each site one of its `bases`, which are listed best first and end with None.
+
+    A few sites rather share the tree of an older base than have one of their own.
+    """
+    groups: dict[bytes | None, list[int]] = defaultdict(list)
+    counts = Counter(items[0] for items in bases.values())
+    others = {}
+    for site, items in bases.items():
+        if counts[items[0]] >= MIN_SEPARATE_GROUP_SIZE:
+            groups[items[0]].append(site)
+        else:
+            others[site] = items
+    counts = Counter(base for items in others.values() for base in items if base is not None)
+    for site, items in others.items():
+        groups[max(items, key=counts.__getitem__)].append(site)
+    return groups
+
+
+def rank_sources(context: Context, anchor: Record, cohort: int) -> list[int]:
+    """Return the reachable acceptors, best first. The sites of `cohort` agree on the order."""
+    topology, get_rate = context.topology, context.network.get_path_rate
+    view = topology.get_view()
+    sites = [site for site, _ in anchor.child_acceptors if site in view.reachable]
+    min_rate = max(map(get_rate, sites), default=0) / SLOW_SOURCE_RATIO
+
+    def get_rank(site: int) -> tuple[object, ...]:
+        state = topology.advertisements[site]
+        return (
+            site not in view.durable,
+            state.is_unstable or state.has_slow_disk or bool(state.congested_neighbors),
+            get_rate(site) < min_rate,
+            site != context.site,
+            compute_hash(f"{site} {cohort}".encode()),
+        )
+
+    return sorted(sites, key=get_rank)

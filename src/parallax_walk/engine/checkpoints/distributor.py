@@ -1,0 +1,190 @@
+"""An acceptor's answers to the sites whose turns are near. Nothing here can affect safety."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from statistics import fmean
+
+from parallax_walk.adapter.codec import encode_weights
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.engine.checkpoints.cached_diffs import DiffLog
+from parallax_walk.engine.checkpoints.cohorts import group_by_base
+from parallax_walk.engine.checkpoints.committed_weights import Checkpoint, CommittedWeights
+from parallax_walk.engine.checkpoints.delivery import Delivery
+from parallax_walk.engine.checkpoints.messages import CheckpointRequest
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.replica_view import ReplicaView
+from parallax_walk.engine.visits.schedule import Schedule
+from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.errors import ParallaxError
+from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.messages import Commit
+
+# A site repeats its request while it waits.
+REQUEST_LIFETIME_S = 6.0
+# A delta from a site's previous checkpoint is smaller than one from the published version.
+BASE_BUDGET_BYTES = 256 << 20
+# A base whose sites have not asked again after this many rounds is no longer theirs.
+BASE_LIFETIME_ROUND_COUNT = 1.25
+
+
+@dataclass(slots=True)
+class _Waiting:
+    request: CheckpointRequest
+    expires_at: float
+    # The newest certificate when the request fell due.
+    due_at: Chain | None = None
+
+
+class Distributor:
+    """`receive_own` takes a checkpoint for this site itself, which needs no encoding."""
+
+    def __init__(
+        self,
+        context: Context,
+        replica: ReplicaView,
+        weights: WeightStore,
+        diff_log: DiffLog,
+        receive_own: Callable[[Weights], None],
+    ) -> None:
+        self._context = context
+        self._replica = replica
+        self._weights = weights
+        self._diff_log = diff_log
+        self._receive_own = receive_own
+        self._committed = CommittedWeights(context, replica, weights, diff_log)
+        self._waiting: dict[int, _Waiting] = {}
+        # The id of each site's last answered request.
+        self._answered_ids: dict[int, int] = {}
+        self._deliveries: list[Delivery] = []
+        # Earlier checkpoints by hash, each with the slot at which it expires.
+        self._bases: dict[bytes, tuple[Weights, int]] = {}
+        self._schedule: Schedule | None = None
+        # The schedule and the anchor's slot for which all requests have been examined.
+        self._examined: tuple[Schedule, int] | None = None
+        context.network.subscribe(CheckpointRequest, self._receive_request)
+
+    def poll(self) -> None:
+        self._committed.poll(bool(self._waiting))
+        if not self._waiting and not self._deliveries:
+            if self._bases and not self._diff_log.is_following:
+                self._bases.clear()
+            return
+        chain = self._replica.latest.chain
+        if self._schedule is None or not self._schedule.is_current(chain.tail):
+            self._schedule = Schedule(self._context, chain.entries[-1])
+        if self._examined != (self._schedule, chain.anchor.slot):
+            self._examined = self._schedule, chain.anchor.slot
+            self._mark_due_requests(self._schedule)
+        self._answer_due_requests(self._schedule)
+        for delivery in self._deliveries:
+            delivery.send_tail(chain, self._schedule)
+        self._deliveries = [item for item in self._deliveries if not item.is_finished]
+
+    def _receive_request(self, origin: int, request: CheckpointRequest) -> None:
+        if self._answered_ids.get(origin) == request.request_id:
+            return
+        for delivery in self._deliveries:
+            delivery.remove_site(origin)
+        old = self._waiting.get(origin)
+        due_at = old.due_at if old and old.request.request_id == request.request_id else None
+        expires_at = self._context.get_time() + REQUEST_LIFETIME_S
+        self._waiting[origin], self._examined = _Waiting(request, expires_at, due_at), None
+        self._context.request_poll()
+
+    def _mark_due_requests(self, schedule: Schedule) -> None:
+        """A cohort is due when its sites are on average, or when one of them is far beyond."""
+        now, tail_slot = self._context.get_time(), schedule.record.slot
+        self._waiting = {
+            site: item for site, item in self._waiting.items() if item.expires_at > now
+        }
+        cohorts: dict[tuple[int, int], list[tuple[_Waiting, int]]] = defaultdict(list)
+        for site, item in self._waiting.items():
+            timing, distance = item.request.timing, schedule.get_distance(site)
+            if item.due_at or distance is None or tail_slot < item.request.known_slot:
+                continue
+            # The turns from the anchor to the record whose weights would suit the site.
+            remaining = (
+                distance + tail_slot - self._replica.anchor.slot - timing.checkpoint_distance
+            )
+            if not distance and tail_slot == self._replica.anchor.slot:
+                remaining = min(remaining, -timing.cohort_size)
+            cohorts[timing.cohort, timing.cohort_size].append((item, remaining))
+        for (_, size), members in cohorts.items():
+            members = [member for member in members if member[1] < size]
+            counts = [remaining for _, remaining in members]
+            if counts and (fmean(counts) <= 0 or min(counts) <= -size):
+                for item, _ in members:
+                    item.due_at = self._replica.committed
+
+    def _answer_due_requests(self, schedule: Schedule) -> None:
+        due = {site: item.due_at for site, item in self._waiting.items() if item.due_at}
+        if not due:
+            return
+        oldest = min(due.values(), key=lambda chain: chain.anchor.rank)
+        if (checkpoint := self._committed.require(oldest)) is None:
+            return
+        requests: dict[int, CheckpointRequest] = {}
+        for site, committed in due.items():
+            if committed.anchor.rank > checkpoint.committed.anchor.rank:
+                continue
+            request = self._waiting.pop(site).request
+            self._answered_ids[site] = request.request_id
+            if site == self._context.site:
+                self._receive_own(checkpoint.entry.weights)
+                self._create_delivery(checkpoint, {site: request}, schedule).start_tail()
+            else:
+                requests[site] = request
+        if not requests:
+            return
+        self._context.network.multicast(requests, Commit(checkpoint.committed))
+        bases = {
+            site: [*filter(self._has_base, request.base_hashes), None]
+            for site, request in requests.items()
+        }
+        for base_hash, sites in group_by_base(bases).items():
+            group = {site: requests[site] for site in sites}
+            delivery = self._create_delivery(checkpoint, group, schedule)
+            encode_delta = partial(self._encode_delta, delivery, checkpoint.entry)
+            if base_hash is None:
+                encode_delta(None)
+            elif base_hash in self._bases:
+                encode_delta(CachedWeights(self._bases[base_hash][0]))
+            else:
+                self._weights.load(base_hash, encode_delta)
+        self._keep_base(checkpoint.entry.weights)
+
+    def _create_delivery(
+        self, checkpoint: Checkpoint, requests: dict[int, CheckpointRequest], schedule: Schedule
+    ) -> Delivery:
+        timings = {site: request.timing for site, request in requests.items()}
+        record = checkpoint.committed.anchor
+        delivery = Delivery(self._context, self._weights, self._diff_log, record, timings, schedule)
+        self._deliveries.append(delivery)
+        return delivery
+
+    def _has_base(self, weights_hash: bytes) -> bool:
+        return weights_hash in self._bases or self._weights.has_snapshot(weights_hash)
+
+    def _encode_delta(
+        self, delivery: Delivery, entry: CachedWeights, base: CachedWeights | ParallaxError | None
+    ) -> None:
+        if isinstance(base, CachedWeights):
+            encode = partial(encode_weights, entry.weights, base.weights)
+            self._context.host.run_compute(
+                encode, partial(delivery.send_checkpoint, base.weights_hash)
+            )
+        else:
+            self._context.host.run_compute(
+                entry.get_snapshot, partial(delivery.send_checkpoint, None)
+            )
+
+    def _keep_base(self, weights: Weights) -> None:
+        """Cohorts return in cyclic order, so a full cache keeps what it has."""
+        slot, site_count = self._replica.anchor.slot, len(self._context.manifest.sites)
+        self._bases = {key: item for key, item in self._bases.items() if item[1] > slot}
+        if (len(self._bases) + 1) * weights.nbytes <= BASE_BUDGET_BYTES:
+            lifetime = round(BASE_LIFETIME_ROUND_COUNT * site_count)
+            self._bases[weights.weights_hash] = weights, slot + lifetime

@@ -1,0 +1,49 @@
+"""The messages between a site that awaits its starting weights and the acceptor that sends them."""
+
+from typing import Annotated
+
+import msgspec
+
+from parallax_walk.protocol.messages import Message
+from parallax_walk.protocol.records import Record
+
+
+class Timing(msgspec.Struct, frozen=True, array_like=True):
+    """When a site needs weights, as its distance from the token in turns."""
+
+    # Sites that name the same cohort share a checkpoint, which is off by up to half of its size.
+    cohort: int
+    cohort_size: Annotated[int, msgspec.Meta(ge=1)]
+    checkpoint_distance: int
+    # The site gets the diffs after its checkpoint up to this distance, or none if it is None.
+    tail_distance: int | None
+
+
+class CheckpointRequest(Message, frozen=True, tag=85):
+    """Asks for the weights of the sender's first turn after `known_slot`. Repeats keep the id."""
+
+    request_id: int
+    known_slot: int
+    timing: Timing
+    # The weights from which the sender can decode a delta, the smallest delta first.
+    base_hashes: list[bytes]
+
+
+class DeltaChunk(Message, frozen=True, tag=86):
+    """Part of a checkpoint, or else of a diff of the tail that follows it."""
+
+    is_checkpoint: bool
+    weights_hash: bytes
+    base_hash: bytes | None
+    index: int
+    count: int
+    data: memoryview
+
+
+class StartNotice(Message, frozen=True, tag=87):
+    """The deltas that were sent to the recipient lead to the weights of `record`."""
+
+    record: Record
+
+
+CheckpointMessage = CheckpointRequest | DeltaChunk | StartNotice

@@ -1,0 +1,300 @@
+"""Obtaining the weights on which this site trains for its next turn."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import NamedTuple
+
+from parallax_walk.adapter.codec import decode_weights, encode_weights
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.engine import events
+from parallax_walk.engine.checkpoints.cohorts import plan_timing, rank_sources
+from parallax_walk.engine.checkpoints.messages import (
+    CheckpointRequest,
+    DeltaChunk,
+    StartNotice,
+    Timing,
+)
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.replica_view import ReplicaView
+from parallax_walk.engine.visits.schedule import Schedule
+from parallax_walk.engine.weights.assembly import Assembly
+from parallax_walk.engine.weights.cache import CachedWeights, apply_and_verify, decode_and_verify
+from parallax_walk.engine.weights.fetcher import ENCODED_BYTES_PER_S
+from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.errors import ParallaxError
+from parallax_walk.protocol.forks import is_ancestor
+from parallax_walk.protocol.records import Record
+
+# A site knows the token's position only from certificates, which can be seconds old, and the token
+# can pass whole cohorts at once. It asks this long and this many cohorts before its own is due.
+REQUEST_LEAD_S, REQUEST_LEAD_COHORT_COUNT = 3.0, 2
+REPEAT_INTERVAL_S = 2.0
+STALL_TIMEOUT_S = 1.5
+# An acceptor that has failed this site is asked last for this long.
+SOURCE_PENALTY_S = 300.0
+# The diffs of a tail are summed once this many wait, or when they are complete.
+MIN_TAIL_BATCH_SIZE = 12
+MAX_DELTA_COUNT = 512
+# Weights that will be this many times older than planned have missed their turn. They are replaced,
+# but not twice in a row, so that a site on a very slow link still trains.
+LATE_AGE_RATIO = 2
+# An attempt ends if its caller has not asked for this long.
+UNUSED_TIMEOUT_S = 5.0
+
+
+class StartingWeights(NamedTuple):
+    record: Record
+    weights: Weights
+
+
+class _DeltaKey(NamedTuple):
+    is_checkpoint: bool
+    weights_hash: bytes
+    base_hash: bytes | None
+    chunk_count: int
+
+
+@dataclass(slots=True)
+class _Attempt:
+    """One request to one acceptor, and what has arrived from it."""
+
+    request_id: int
+    source: int
+    # The site's newest record, and the time of the last request or progress.
+    known: Record
+    progress_at: float
+    sent_at: float = -math.inf
+    deltas: dict[_DeltaKey, Assembly] = field(default_factory=dict)
+    # The checkpoint with the diffs that have been applied to it, and the weights to reach.
+    weights: Weights | None = None
+    target: Record | None = None
+    is_decoding: bool = False
+
+    @property
+    def has_begun(self) -> bool:
+        return bool(self.deltas or self.weights or self.target or self.is_decoding)
+
+    @property
+    def result(self) -> StartingWeights | None:
+        if self.target and self.weights and self.weights.weights_hash == self.target.weights_hash:
+            return StartingWeights(self.target, self.weights)
+        return None
+
+
+class StartWeights:
+    def __init__(self, context: Context, replica: ReplicaView, weights: WeightStore) -> None:
+        self._context = context
+        self._replica = replica
+        self._weights = weights
+        self._attempt: _Attempt | None = None
+        self._required_at = -math.inf
+        self._failure_count = 0
+        self._was_late = False
+        self._failed_at: dict[int, float] = {}
+        # After a delta has failed to verify, the next request names no base.
+        self._is_after_damage = False
+        # The hash and the snapshot of the last checkpoint, which take less memory than its weights.
+        self._base: tuple[bytes, bytes] | None = None
+        # The newest checkpoint, until it is encoded as the base.
+        self._checkpoint: Weights | None = None
+        context.network.subscribe(DeltaChunk, self._receive_chunk)
+        context.network.subscribe(StartNotice, self._receive_notice)
+
+    @property
+    def is_busy(self) -> bool:
+        return self._attempt is not None and self._attempt.has_begun
+
+    def require(self, schedule: Schedule) -> StartingWeights | None:
+        """Return the weights for this site's next turn, or work toward that.
+
+        Callers repeat the call in every poll. The record can be newer than that of `schedule`.
+        """
+        context, attempt = self._context, self._attempt
+        self._required_at = context.get_time()
+        if (distance := schedule.get_distance(context.site)) is None:
+            self._attempt = None
+            return None
+        timing = plan_timing(context, schedule)
+        if attempt is not None and (result := attempt.result):
+            age = schedule.record.slot + distance - result.record.slot
+            max_age = LATE_AGE_RATIO * (timing.checkpoint_distance + timing.cohort_size)
+            self._was_late = age > max_age and not self._was_late
+            if not self._was_late:
+                return result
+            self.release()
+        elif attempt is not None:
+            self._check_attempt(attempt, schedule.record, timing, distance)
+        remaining = distance - timing.checkpoint_distance
+        remaining -= REQUEST_LEAD_COHORT_COUNT * timing.cohort_size
+        if remaining <= 0 or (0 < remaining * schedule.interval_s <= REQUEST_LEAD_S):
+            self._send_request(schedule.record, timing)
+        return None
+
+    def release(self) -> None:
+        """Call this after starting a visit on the result of `require`, or after refusing it."""
+        self._attempt, self._failure_count = None, 0
+        if (weights := self._checkpoint) is not None:
+            self._checkpoint = self._base = None
+            self._context.host.run_compute(
+                partial(encode_weights, weights, None),
+                partial(self._set_base, weights.weights_hash),
+            )
+
+    def receive_own(self, weights: Weights) -> None:
+        """Take a checkpoint from this site's own distributor."""
+        if self._attempt is not None and self._attempt.source == self._context.site:
+            self._attempt.weights = weights
+
+    def poll(self) -> None:
+        if self._attempt and self._context.get_time() > self._required_at + UNUSED_TIMEOUT_S:
+            self.release()
+
+    def _set_base(self, weights_hash: bytes, snapshot: bytes | ParallaxError) -> None:
+        if not isinstance(snapshot, ParallaxError):
+            self._base = weights_hash, snapshot
+
+    def _check_attempt(
+        self, attempt: _Attempt, tail: Record, timing: Timing, distance: int
+    ) -> None:
+        """End `attempt` if its source is gone, or has been silent although the weights are due."""
+        context, now = self._context, self._context.get_time()
+        due_distance = timing.tail_distance
+        if due_distance is None:
+            due_distance = max(0, timing.checkpoint_distance - timing.cohort_size)
+        is_waiting = attempt.target or any(not item.is_complete for item in attempt.deltas.values())
+        if attempt.is_decoding or not (is_waiting or distance <= due_distance):
+            attempt.progress_at = now
+        is_acceptor = any(
+            site == attempt.source for site, _ in self._replica.anchor.child_acceptors
+        )
+        timeout_s = STALL_TIMEOUT_S + context.snapshot_size / ENCODED_BYTES_PER_S
+        if (
+            attempt.source not in context.topology.get_view().reachable
+            or not (is_acceptor or attempt.has_begun)
+            or (attempt.has_begun and not attempt.target and not is_ancestor(attempt.known, tail))
+        ):
+            self._attempt = None
+        elif now > attempt.progress_at + timeout_s * 1.5 ** min(self._failure_count, 8):
+            context.log_event(events.FetchTimedOut(source=context.get_site_id(attempt.source)))
+            self._fail_attempt(attempt)
+
+    def _fail_attempt(self, attempt: _Attempt) -> None:
+        self._attempt = None
+        self._failure_count += 1
+        self._failed_at[attempt.source] = self._context.get_time()
+        self._context.request_poll()
+
+    def _send_request(self, tail: Record, timing: Timing) -> None:
+        context, now = self._context, self._context.get_time()
+        if self._attempt is None:
+            min_time = now - SOURCE_PENALTY_S
+            self._failed_at = {site: at for site, at in self._failed_at.items() if at > min_time}
+            if not (sources := rank_sources(context, self._replica.anchor, timing.cohort)):
+                return
+            source = min(sources, key=lambda site: self._failed_at.get(site, -math.inf))
+            self._attempt = _Attempt(context.create_id(), source, tail, now)
+        attempt = self._attempt
+        if not attempt.has_begun and now >= attempt.sent_at + REPEAT_INTERVAL_S:
+            attempt.sent_at, attempt.known = now, tail
+            request = CheckpointRequest(attempt.request_id, tail.slot, timing, self._list_bases())
+            context.network.send(attempt.source, request)
+
+    def _list_bases(self) -> list[bytes]:
+        if self._is_after_damage:
+            return []
+        versions = (
+            self._replica.witnessed.anchor.published,
+            self._context.manifest.genesis.published,
+        )
+        stored = filter(self._weights.has_snapshot, (item.weights_hash for item in versions))
+        return [*(self._base[:1] if self._base else ()), *stored]
+
+    def _receive_notice(self, origin: int, notice: StartNotice) -> None:
+        attempt = self._attempt
+        if attempt is not None and attempt.source == origin and attempt.result is None:
+            attempt.target, attempt.progress_at = notice.record, self._context.get_time()
+            self._decode_deltas(attempt)
+
+    def _receive_chunk(self, origin: int, chunk: DeltaChunk) -> None:
+        if (attempt := self._attempt) is None:
+            return
+        # The answer may be queued behind one that this site has given up.
+        attempt.progress_at = self._context.get_time()
+        key = _DeltaKey(chunk.is_checkpoint, chunk.weights_hash, chunk.base_hash, chunk.count)
+        if origin != attempt.source or len(attempt.deltas) >= MAX_DELTA_COUNT:
+            return
+        assembly = attempt.deltas.setdefault(key, Assembly(chunk.count))
+        assembly.add_chunk(chunk.index, chunk.data)
+        if assembly.is_complete:
+            self._decode_deltas(attempt)
+
+    def _decode_deltas(self, attempt: _Attempt) -> None:
+        if attempt.result is not None:
+            self._context.request_poll()
+        if attempt.result is not None or attempt.is_decoding:
+            return
+        keys = [key for key, assembly in attempt.deltas.items() if assembly.is_complete]
+        if checkpoints := [key for key in keys if key.is_checkpoint]:
+            self._decode_checkpoint(attempt, checkpoints[-1])
+        elif attempt.weights is not None:
+            self._apply_tail(attempt, attempt.weights, {key.base_hash: key for key in keys})
+
+    def _decode_checkpoint(self, attempt: _Attempt, key: _DeltaKey) -> None:
+        delta, attempt.is_decoding = b"".join(attempt.deltas.pop(key).prefix), True
+        finish_decoding = partial(self._finish_decoding, attempt, True)
+
+        def decode_delta(get_base: Callable[[], Weights | None]) -> None:
+            self._context.host.run_compute(
+                lambda: decode_and_verify(delta, get_base(), key.weights_hash), finish_decoding
+            )
+
+        def finish_load(result: CachedWeights | ParallaxError) -> None:
+            if isinstance(result, ParallaxError):
+                finish_decoding(result)
+            else:
+                decode_delta(lambda: result.weights)
+
+        if key.base_hash is None:
+            decode_delta(lambda: None)
+        elif self._base is not None and self._base[0] == key.base_hash:
+            decode_delta(partial(decode_weights, self._base[1], None))
+        elif self._weights.has_snapshot(key.base_hash):
+            self._weights.load(key.base_hash, finish_load)
+        else:
+            self._attempt = None
+            self._context.request_poll()
+
+    def _apply_tail(
+        self, attempt: _Attempt, base: Weights, keys: dict[bytes | None, _DeltaKey]
+    ) -> None:
+        target_hash = attempt.target.weights_hash if attempt.target else None
+        batch, weights_hash = [], base.weights_hash
+        while weights_hash != target_hash and (key := keys.pop(weights_hash, None)):
+            batch.append(key)
+            weights_hash = key.weights_hash
+        if weights_hash != target_hash and len(batch) < MIN_TAIL_BATCH_SIZE:
+            return
+        diffs = [b"".join(attempt.deltas.pop(key).prefix) for key in batch]
+        attempt.is_decoding = True
+        self._context.host.run_compute(
+            partial(apply_and_verify, diffs, base, batch[-1].weights_hash),
+            partial(self._finish_decoding, attempt, False),
+        )
+
+    def _finish_decoding(
+        self, attempt: _Attempt, is_checkpoint: bool, result: CachedWeights | ParallaxError
+    ) -> None:
+        attempt.is_decoding, attempt.progress_at = False, self._context.get_time()
+        if attempt is not self._attempt:
+            return
+        if isinstance(result, ParallaxError):
+            self._context.log_event(events.WeightsRejected(cause=str(result)))
+            self._is_after_damage = True
+            self._fail_attempt(attempt)
+            return
+        attempt.weights = result.weights
+        if is_checkpoint:
+            self._checkpoint, self._is_after_damage = result.weights, False
+        self._decode_deltas(attempt)
