@@ -6,8 +6,8 @@ from functools import partial
 
 import msgspec
 
-from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
+from parallax_walk.engine.checkpoints.start_weights import StartWeights
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.pacing import KEEPALIVE_INTERVAL_S
 from parallax_walk.engine.replica_view import ReplicaView
@@ -16,7 +16,6 @@ from parallax_walk.engine.visits.early_update import EarlyUpdate, encode_early_u
 from parallax_walk.engine.visits.early_visit import EarlyVisit
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.visits.update_job import check_result
-from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import MachineFaultError, ParallaxError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.forks import is_ancestor
@@ -36,7 +35,7 @@ class Lookahead:
     """Has at most one early visit, and gives it to at most one turn."""
 
     def __init__(
-        self, context: Context, replica: ReplicaView, weights: WeightStore, publisher: Publisher
+        self, context: Context, replica: ReplicaView, weights: StartWeights, publisher: Publisher
     ) -> None:
         self._context = context
         self._replica = replica
@@ -133,8 +132,9 @@ class Lookahead:
         if lead_count * schedule.interval_s <= PREPARATION_LEAD_S or lead_count <= 1:
             self.idle_since = min(self.idle_since, now)
             context.host.trainer.prepare_visit(manifest, position)
-        if (start := self._find_start_weights(chain, schedule, distance)) is None:
+        if (start := self._weights.require(schedule)) is None:
             return
+        self._weights.release()
         record, weights = start
         # Each turn before this site's adds at most one update.
         max_age = max(0, tail.step - record.step + distance)
@@ -159,13 +159,6 @@ class Lookahead:
             age=max_age,
         )
         context.log_event(events.EarlyVisitStarted(step=record.step, max_age=max_age))
-
-    def _find_start_weights(
-        self, chain: Chain, schedule: Schedule, distance: int
-    ) -> tuple[Record, Weights] | None:
-        entry = self._weights.get(chain.tail.weights_hash)
-        is_due = distance <= schedule.get_start_distance(self._context.site)
-        return (chain.tail, entry.weights) if entry and is_due else None
 
     def _finish_visit(self, visit: EarlyVisit, result: TrainedUpdate | ParallaxError) -> None:
         if isinstance(result, MachineFaultError):
