@@ -7,6 +7,8 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from queue import SimpleQueue
 from typing import Any, TypeVar
 
 from parallax_walk.errors import ParallaxError
@@ -23,6 +25,8 @@ class Scheduler:
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self.is_closed = False
+        # The job queue of each daemon thread that waits for a job.
+        self._idle_queues: list[SimpleQueue[tuple[Any, Any]]] = []
 
     def get_time(self) -> float:
         """Count suspended time too, so that no lease outlasts a suspension of the machine."""
@@ -52,8 +56,13 @@ class Scheduler:
         """Run `function` on a thread for which the process does not wait when it exits."""
         if self.is_closed:
             return
+        if self._idle_queues:
+            self._idle_queues.pop().put((function, callback))
+            return
+        jobs: SimpleQueue[tuple[Any, Any]] = SimpleQueue()
+        jobs.put((function, callback))
         try:
-            threading.Thread(target=self._run_job, args=(function, callback), daemon=True).start()
+            threading.Thread(target=self._serve_jobs, args=[jobs], daemon=True).start()
         except RuntimeError:
             error = ParallaxError(THREAD_LIMIT_MESSAGE)
             self.call_later(THREAD_RETRY_INTERVAL_S, lambda: callback(error))
@@ -70,6 +79,17 @@ class Scheduler:
         except Exception:
             logger.critical("node_crashed", exc_info=True)
             os._exit(1)
+
+    def _serve_jobs(self, jobs: SimpleQueue[tuple[Any, Any]]) -> None:
+        def run_function(function: Callable[[], Any]) -> Any:
+            try:
+                return function()
+            finally:
+                self._idle_queues.append(jobs)
+
+        while not self.is_closed:
+            function, callback = jobs.get()
+            self._run_job(partial(run_function, function), callback)
 
     def _run_job(
         self, function: Callable[[], T], callback: Callable[[T | ParallaxError], None]
