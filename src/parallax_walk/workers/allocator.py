@@ -7,12 +7,14 @@ pays page faults, and yet it keeps freed memory in per-thread arenas. See journa
 import asyncio
 import ctypes
 import math
+import mmap
 import time
 from collections.abc import Callable
 
 CHECK_INTERVAL_S, IDLE_RELEASE_INTERVAL_S = 3.0, 20.0
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_MADV_WIPEONFORK = 18
 _LIBC = ctypes.CDLL(None)
 
 
@@ -26,6 +28,13 @@ def configure_allocator(max_free_bytes: int, max_arena_count: int | None = None)
 
 def release_free_memory() -> None:
     _LIBC.malloc_trim(0)
+
+
+def zero_in_forks(address: int, size: int) -> None:
+    """Give a child new pages for a buffer that it overwrites, instead of a copy of each."""
+    padding = -address % mmap.PAGESIZE
+    length = max(0, size - padding) // mmap.PAGESIZE * mmap.PAGESIZE
+    _LIBC.madvise(ctypes.c_void_p(address + padding), ctypes.c_size_t(length), _MADV_WIPEONFORK)
 
 
 async def release_memory_when_idle(is_idle: Callable[[], bool]) -> None:

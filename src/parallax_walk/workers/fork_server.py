@@ -12,7 +12,7 @@ from pathlib import Path
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError, WorkerError
-from parallax_walk.workers.allocator import release_free_memory
+from parallax_walk.workers.allocator import release_free_memory, zero_in_forks
 
 
 def run_fork_server(
@@ -46,6 +46,8 @@ def run_fork_server(
     warm_up_generation(preloaded)
     if settings.privacy.enabled:
         create_clipper(preloaded)
+    weights = preloaded.flat_weights
+    zero_in_forks(weights.data_ptr(), weights.nbytes)
     gc.collect()
     gc.freeze()
     release_free_memory()

@@ -23,8 +23,8 @@ from parallax_walk.workers.messages import (
 from parallax_walk.workers.trainer_worker import TrainerWorker
 from parallax_walk.workers.weight_buffer import WeightBuffer
 
-_INFERENCE_NICENESS = 10
-_PR_SET_PDEATHSIG = 1
+_NICENESS = 10
+_PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15
 _MAX_FREE_BYTES = 1 << 30
 
 
@@ -40,8 +40,10 @@ def serve_connection(connection: socket.socket, preloaded: AdapterModel | None) 
         disable_core_dumps()
     channel.send(Started(os.getpid(), get_pid_namespace()))
     try:
-        if hello.role == "inference":
-            os.nice(_INFERENCE_NICENESS)
+        ctypes.CDLL(None).prctl(_PR_SET_NAME, hello.role.encode())
+        # A forked trainer shares its machine, and must not delay the nodes and reads of others.
+        if hello.role == "inference" or preloaded is not None:
+            os.nice(_NICENESS)
         model = _get_model(hello, preloaded)
         verify_model(model, hello.role)
         buffer = WeightBuffer(descriptors[0], hello.model.parameter_count)

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import os
 import time
 from collections import Counter
 from contextlib import suppress
@@ -71,7 +70,6 @@ class UsageMeter:
         """An inference worker's time after its last sample counts as that of the trainers."""
         group, samples = self._cluster.process_group, {}
         services = {pid: name.split("-")[0] for name, pid in group.get_service_pids().items()}
-        own_niceness = os.nice(0)
         for process in group.list_members():
             with suppress(psutil.Error), process.oneshot():
                 service = services.get(process.pid) or services.get(process.ppid())
@@ -79,7 +77,7 @@ class UsageMeter:
                     _KINDS_BY_SERVICE.get(service, "trainers"),
                     sum(process.cpu_times()[:4]),
                 )
-                if kind == "trainers" and process.nice() > own_niceness:
+                if process.name() == "inference":
                     kind, self._inference_cpu_s[process] = "inference", cpu_s
                 samples[process] = ProcessSample(kind, cpu_s)
         return samples
