@@ -47,7 +47,7 @@ def open_store(config: NodeConfig, signed_manifest: bytes) -> StateDirectory:
         # The budget's first exchange reports a directory that cannot be used.
         with suppress(OSError):
             PrivacyBudget(Path(config.notes.privacy_budget_file)).record_missing_restore_marker()
-    store = StateDirectory(directory, config.ledger_retention_slots, paths)
+    store = StateDirectory(directory, config.select_retention_slots(manifest), paths)
     if is_database_lost:
         store.write_batch({PENDING_RESTORE_KEY: RestoreEvidence.LOST_STATE.value}, ())
     return store
