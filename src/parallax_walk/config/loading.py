@@ -134,8 +134,8 @@ def _validate_node_config(config: NodeConfig) -> None:
                 f"notes.privacy_budget_copies needs absolute paths, got {path}"
             )
     for name in ("ledger_retention_slots", "retained_version_count"):
-        if getattr(config, name) < 1:
-            raise ConfigurationError(f"{name} must be at least 1, got {getattr(config, name)}")
+        if (count := getattr(config, name)) is not None and count < 1:
+            raise ConfigurationError(f"{name} must be at least 1, got {count}")
 
 
 def _resolve_paths(config: StructT, base_directory: Path) -> StructT:

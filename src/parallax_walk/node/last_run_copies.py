@@ -47,7 +47,7 @@ def update_last_run_copies(config: NodeConfig, genesis_hash: bytes) -> Iterator[
                 run = read_last_run(path)
                 run = run._replace(write_count=int.from_bytes(count_path.read_bytes()[:8]))
                 if run != copied_run and copy_path.parent.is_dir():
-                    write_file(copy_path, msgspec.json.encode(run), mode=0o600)
+                    _store_copy(copy_path, msgspec.json.encode(run))
                     copied_run = run
 
     threads = [threading.Thread(target=update_copy, args=[p], daemon=True) for p in copy_paths]
@@ -59,6 +59,15 @@ def update_last_run_copies(config: NodeConfig, genesis_hash: bytes) -> Iterator[
         stop_requested.set()
         for thread in threads:
             thread.join(READ_TIMEOUT_S)
+
+
+def _store_copy(path: Path, data: bytes) -> None:
+    """A write within one sector is atomic, and costs a fraction of replacing the file."""
+    with suppress(OSError), open(path, "r+b", buffering=0) as file:
+        if os.fstat(file.fileno()).st_size == len(data) == file.write(data):
+            os.fdatasync(file.fileno())
+            return
+    write_file(path, data, mode=0o600)
 
 
 def _get_paths(config: NodeConfig, genesis_hash: bytes) -> tuple[Path, list[Path]]:

@@ -64,7 +64,8 @@ class ApiServer:
         self._throttle = Throttle(config.api.max_cpu_share)
         self.inference.wait_for_slice = partial(self._throttle.request_slice, self.inference)
         self._ledger = LedgerReader(backend, self._throttle)
-        self._summarizer = LedgerSummarizer(backend, self._ledger, config.ledger_retention_slots)
+        retention_slots = config.select_retention_slots(backend.get_manifest())
+        self._summarizer = LedgerSummarizer(backend, self._ledger, retention_slots)
         self._ages = RecordAges(backend)
         self._age_sampler: asyncio.Task[None] | None = None
         self._acceptor: ConnectionAcceptor | None = None
