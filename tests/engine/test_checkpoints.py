@@ -1,0 +1,174 @@
+"""How upcoming sites get their starting weights under lookahead, on a simulated clock."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.checkpoints import cohorts, distributor
+from parallax_walk.engine.checkpoints.cohorts import group_by_base
+from parallax_walk.engine.checkpoints.delivery import Delivery
+from parallax_walk.engine.checkpoints.messages import DeltaChunk
+from parallax_walk.testbed.scenario import create_scenario
+from parallax_walk.testbed.simulator.schedule import Schedule
+from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
+
+SITE_COUNT, DEPTH = 32, 12
+
+
+@pytest.fixture(params=["tail", "no tail"])
+def has_tail(request, monkeypatch):
+    monkeypatch.setattr(cohorts, "MAX_TAIL_DEPTH", DEPTH if request.param == "tail" else 0)
+    return request.param == "tail"
+
+
+@pytest.fixture
+def no_tail(monkeypatch):
+    monkeypatch.setattr(cohorts, "MAX_TAIL_DEPTH", 0)
+
+
+class RecordedSimulation(Simulation):
+    """Records the chunks that sites receive, and the weights on which they start."""
+
+    def __init__(self, monkeypatch, depth=DEPTH, **settings):
+        scenario = create_scenario(SITE_COUNT, train_ms=800)
+        links = tuple(replace(link, mbit_s=100, rtt_ms=4) for link in scenario.links)
+        schedule = Schedule(0, replace(scenario, links=links), WalkSettings(**settings))
+        super().__init__(replace(schedule, parameter_count=4000, lookahead_depth=depth))
+        self.chunks, self.start_hashes = [], {}
+        start_visit = SimulatedTrainer.start_visit
+
+        def record_start(trainer, manifest, weights, step, position, *arguments, **keywords):
+            names = weights.name_linearly().weights_hash, weights.paged_hash
+            self.start_hashes[trainer._host.site, position] = names
+            start_visit(trainer, manifest, weights, step, position, *arguments, **keywords)
+
+        monkeypatch.setattr(SimulatedTrainer, "start_visit", record_start)
+        self.start()
+        for site, host in self.hosts.items():
+            host.engine.context.network.subscribe(
+                DeltaChunk, lambda origin, chunk, site=site: self.chunks.append((site, chunk))
+            )
+
+    def run_updates(self, count, timeout_s=60):
+        """Return the next `count` updates, each checked against the weights that it trained on."""
+        chosen, first_slot = self.checker.chosen, self.checker.chosen[-1].slot
+        step = chosen[-1].step + count
+        assert self.loop.run_until(lambda: self.checker.chosen[-1].step >= step, timeout_s)
+        updates = [item for item in self.checker.chosen if item.visit and item.slot > first_slot]
+        for record in updates:
+            names = self.start_hashes[record.author, record.visit.data_position]
+            assert record.visit.ancestor.weights_hash in names
+        return updates
+
+    def list_acceptors(self):
+        return [voter.site for voter in self.checker.chosen[-1].child_acceptors]
+
+
+def get_mean_age(updates):
+    return sum(item.step - 1 - item.visit.ancestor.step for item in updates) / len(updates)
+
+
+def test_cohort_shares_one_delta_from_its_previous_checkpoint(monkeypatch, no_tail):
+    simulation = RecordedSimulation(monkeypatch)
+    simulation.run_updates(2 * SITE_COUNT)
+    earlier = {(site, chunk.weights_hash) for site, chunk in simulation.chunks}
+    simulation.chunks.clear()
+    simulation.run_updates(SITE_COUNT)
+    chunks = simulation.chunks
+    assert all(chunk.is_checkpoint for _, chunk in chunks)
+    assert max(Counter(site for site, _ in chunks).values()) <= 2
+    assert len({(chunk.weights_hash, chunk.base_hash) for _, chunk in chunks}) < len(chunks) / 2
+    assert sum((site, chunk.base_hash) in earlier for site, chunk in chunks) > len(chunks) / 2
+
+
+def test_mean_age_is_the_depth_and_no_barrier_forms(monkeypatch, has_tail):
+    simulation = RecordedSimulation(monkeypatch)
+    simulation.run_updates(2 * SITE_COUNT)
+    updates = simulation.run_updates(2 * SITE_COUNT)
+    assert 0.75 * DEPTH <= get_mean_age(updates) <= 1.25 * DEPTH
+    for start in range(len(updates) - DEPTH):
+        assert len({item.visit.ancestor.step for item in updates[start : start + DEPTH + 1]}) >= 3
+    assert any(not chunk.is_checkpoint for _, chunk in simulation.chunks) == has_tail
+    assert not simulation.event_counts["early_visit_dropped"]
+    assert not simulation.event_counts["fetch_timed_out"]
+
+
+def test_sites_leave_an_acceptor_whose_checkpoints_are_lost(monkeypatch, has_tail):
+    simulation = RecordedSimulation(monkeypatch)
+    simulation.run_updates(SITE_COUNT)
+    started_at = simulation.loop.now
+    simulation.run_updates(2 * SITE_COUNT)
+    duration_s, silent_sites = simulation.loop.now - started_at, simulation.list_acceptors()[:3]
+    send_delta = Delivery._send_delta
+
+    def drop_delta(delivery, *arguments):
+        if delivery._context.site not in silent_sites:
+            send_delta(delivery, *arguments)
+
+    monkeypatch.setattr(Delivery, "_send_delta", drop_delta)
+    updates = simulation.run_updates(4 * SITE_COUNT)
+    assert len({record.author for record in updates}) == SITE_COUNT
+    simulation.run_updates(2 * SITE_COUNT, timeout_s=1.5 * duration_s)
+
+
+def test_walk_continues_when_acceptors_and_bases_are_lost(monkeypatch, has_tail):
+    simulation = RecordedSimulation(monkeypatch)
+    simulation.run_updates(SITE_COUNT)
+    acceptors = simulation.list_acceptors()
+    others = [site for site in range(SITE_COUNT) if site not in acceptors]
+    for site in (*acceptors[:2], *others[:3]):
+        simulation.stop_site(site, is_silent=False)
+    simulation.run_updates(SITE_COUNT // 2)
+    for site in (*acceptors[:2], *others[:3]):
+        simulation.start_site(site)
+    updates = simulation.run_updates(3 * SITE_COUNT)
+    assert len({record.author for record in updates}) == SITE_COUNT
+
+
+@pytest.mark.parametrize("damages_checkpoint", [True, False])
+def test_damaged_delta_is_rejected_and_requested_again(monkeypatch, damages_checkpoint):
+    monkeypatch.setattr(cohorts, "MAX_TAIL_DEPTH", DEPTH)
+    simulation, send_delta, damaged = RecordedSimulation(monkeypatch), Delivery._send_delta, []
+    simulation.run_updates(SITE_COUNT)
+
+    def damage_delta(delivery, is_checkpoint, weights_hash, base_hash, delta):
+        if is_checkpoint == damages_checkpoint and len(damaged) < 3:
+            damaged.append(weights_hash)
+            middle = len(delta) // 2
+            delta = delta[:middle] + bytes([delta[middle] ^ 4]) + delta[middle + 1 :]
+        send_delta(delivery, is_checkpoint, weights_hash, base_hash, delta)
+
+    monkeypatch.setattr(Delivery, "_send_delta", damage_delta)
+    updates = simulation.run_updates(3 * SITE_COUNT)
+    assert simulation.event_counts["weights_rejected"]
+    assert len({record.author for record in updates}) == SITE_COUNT
+
+
+def test_published_version_is_the_base_if_the_acceptors_keep_none(monkeypatch, no_tail):
+    monkeypatch.setattr(distributor, "BASE_BUDGET_BYTES", 0)
+    simulation = RecordedSimulation(monkeypatch, publish_interval_s=2.0)
+    simulation.run_updates(2 * SITE_COUNT)
+    simulation.chunks.clear()
+    simulation.run_updates(SITE_COUNT)
+    published = {record.published.weights_hash for record in simulation.checker.chosen}
+    assert {chunk.base_hash for _, chunk in simulation.chunks} <= published
+    assert simulation.checker.chosen[-1].published.step > SITE_COUNT
+
+
+def test_acceptors_forget_the_bases_of_earlier_rounds(monkeypatch, no_tail):
+    simulation = RecordedSimulation(monkeypatch)
+    simulation.run_updates(6 * SITE_COUNT)
+    counts = [len(host.engine._distributor._bases) for host in simulation.hosts.values()]
+    assert 0 < sum(counts) <= SITE_COUNT
+
+
+def test_few_sites_with_different_bases_share_an_older_one():
+    bases = {0: [b"a", b"version", None], 1: [b"b", b"version", None], 2: [None]}
+    assert group_by_base(bases) == {b"version": [0, 1], None: [2]}
+    bases = {site: [b"a", b"version", None] for site in range(3)}
+    assert group_by_base(bases) == {b"a": [0, 1, 2]}
+    bases = {site: [b"a" if site else b"b", b"version", None] for site in range(9)}
+    assert group_by_base(bases) == {b"a": [*range(1, 9)], b"b": [0]}
