@@ -56,7 +56,7 @@ class Site:
         self.max_protocol_level = 1
         # While False, durable outputs wait, and a restart loses the changes.
         self.finishes_writes = True
-        self.stores_weights = self.expects_saves = True
+        self.stores_weights = self.stores_diffs = self.expects_saves = True
         self.process = Process(1, state.identity.voter_id)
         self.read_ids, self.unwritten_rows, self.waiting_outputs = [], [], []
         self.signing_key = self.site_keys[index][0]
@@ -81,6 +81,9 @@ class Site:
 
     def has_stored_weights(self, weights_hash):
         return weights_hash in self.disk.weights_hashes
+
+    def has_stored_diff(self, weights_hash):
+        return self.stores_diffs
 
     def get_inventory(self):
         return Inventory()

@@ -27,6 +27,8 @@ MAX_WAIT_TRANSFER_COUNT = 10
 MIN_SILENCE_TIMEOUT_S, MAX_SILENCE_TIMEOUT_S = 4.0, 60.0
 # A handoff sent just before its author stopped may still be on its way.
 STOPPED_GRACE_S = 0.25
+# Time to get a stopped author's record or diff from the other acceptors.
+ORPHAN_TIMEOUT_S = 0.7
 
 # Elections
 RANK_DELAY_S = 0.8

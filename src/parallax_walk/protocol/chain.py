@@ -9,10 +9,12 @@ A record that closes its term must be committed before any later record gets a v
 created beyond it are speculative and belong to the initial ballot of the next term.
 """
 
+from bisect import bisect_right
 from collections.abc import Iterable
 
 import msgspec
 
+from parallax_walk.protocol.forks import is_on_line
 from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, Entry, Record, Voter
 
 # The generation, the configuration and the term.
@@ -20,7 +22,10 @@ TermId = tuple[int, Ballot, int]
 
 
 class Chain(msgspec.Struct, frozen=True, array_like=True):
-    """`certificate` commits `entries[0]`, the anchor. Each later entry is a child."""
+    """`certificate` commits `entries[0]`, the anchor. Each later entry is a descendant.
+
+    A proposal may leave out entries. What an acceptor has accepted has no gap.
+    """
 
     certificate: Certificate
     entries: tuple[Entry, ...]
@@ -35,7 +40,11 @@ class Chain(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def uncommitted_count(self) -> int:
-        return len(self.entries) - 1
+        return self.tail.slot - self.anchor.slot
+
+    @property
+    def has_gap(self) -> bool:
+        return self.uncommitted_count >= len(self.entries)
 
     @property
     def closes_term(self) -> bool:
@@ -45,17 +54,36 @@ class Chain(msgspec.Struct, frozen=True, array_like=True):
     def get_prefix(self, entry_count: int) -> "Chain":
         return Chain(self.certificate, self.entries[:entry_count])
 
+    def get_linked_prefix(self) -> "Chain":
+        """Return the entries before the first gap."""
+        if not self.has_gap:
+            return self
+        entries, slot = self.entries, self.anchor.slot
+        offsets = range(len(entries))
+        return self.get_prefix(
+            bisect_right(offsets, slot, key=lambda i: entries[i].record.slot - i)
+        )
+
+    def keep_slots(self, first_slot: int, last_slot: int) -> "Chain":
+        """Keep the anchor, the tail and these slots, unless only all entries show the descent."""
+        if len(self.entries) <= 2 or not is_on_line(self.anchor, self.tail):
+            return self
+        kept = (e for e in self.entries[1:-1] if first_slot <= e.record.slot <= last_slot)
+        return Chain(self.certificate, (self.entries[0], *kept, self.entries[-1]))
+
     def append_entry(self, entry: Entry) -> "Chain":
         return Chain(self.certificate, (*self.entries, entry))
 
     def rebase(self, committed: "Chain") -> "Chain | None":
-        """Re-anchor at `committed.anchor` if it is newer. Return None if it is not an entry."""
+        """Re-anchor at `committed.anchor` if it is newer. Return None if it is not on the chain."""
         anchor = committed.anchor
         if anchor.rank <= self.anchor.rank:
             return self
-        index = anchor.slot - self.anchor.slot
-        if 0 < index < len(self.entries) and self.entries[index].record.hash == anchor.hash:
-            return Chain(committed.certificate, self.entries[index:])
+        index = bisect_right(self.entries, anchor.slot, key=lambda entry: entry.record.slot)
+        previous, later = self.entries[max(0, index - 1)].record, self.entries[index:]
+        is_in_gap = previous.slot < anchor.slot and later and is_on_line(anchor, later[0].record)
+        if previous.hash == anchor.hash or is_in_gap:
+            return Chain(committed.certificate, (committed.entries[0], *later))
         return None
 
     def get_voters(self) -> set[Voter]:

@@ -65,7 +65,11 @@ class Environment(Protocol):
 
     def verify_signature(self, public_key: bytes, signature: bytes, data: bytes) -> bool: ...
 
-    def has_stored_weights(self, weights_hash: bytes) -> bool: ...
+    def has_stored_weights(self, weights_hash: bytes) -> bool:
+        """Return whether the disk has a snapshot and every diff from there to these weights."""
+
+    def has_stored_diff(self, weights_hash: bytes) -> bool:
+        """Return whether the disk has the staged diff that leads to these weights."""
 
     def list_available_weights(self, recent_hashes: Iterable[bytes]) -> list[bytes]:
         """Return the hashes of the weights on disk, and those of `recent_hashes` in memory."""

@@ -106,6 +106,16 @@ def is_ancestor(record: Record, descendant: Record) -> bool:
     return record.slot <= descendant.slot and is_same_history(record, descendant)
 
 
+def is_on_line(record: Record, descendant: Record) -> bool:
+    """Like `is_ancestor` for records that need not be committed: it takes a shared election."""
+    return (
+        0 < record.election_slot <= record.slot <= descendant.slot
+        and _get_election_id(descendant, record.slot) == record.election_id
+        and (record.generation, record.step_offset)
+        == (descendant.generation, descendant.step_offset)
+    )
+
+
 def _get_election_ids(first: Record, second: Record) -> set[int | None]:
     slot = min(first.slot, second.slot)
     return {_get_election_id(first, slot), _get_election_id(second, slot)}

@@ -16,6 +16,8 @@ from parallax_walk.protocol.state import PendingSave, ReplicaState, observe_prop
 
 # A site that has missed more elections compares ledgers before it adopts a certificate.
 MAX_EARLIER_ELECTION_COUNT = 8
+# With lookahead the token runs this far ahead of its certificate: a second at the highest rate.
+MAX_UNCOMMITTED_COUNT = 128
 
 
 def has_token(state: ReplicaState) -> bool:

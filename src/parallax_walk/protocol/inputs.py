@@ -76,7 +76,17 @@ class CatchUp(_Input, frozen=True):
 
 
 class AcceptLatest(_Input, frozen=True):
-    """More weights may be on disk."""
+    """More weights may be on disk. Votes go to `collector`, or else to each record's receiver.
+
+    With `is_batching`, the accepted chain ends in a record that every acceptor signs.
+    """
+
+    collector: int | None = None
+    is_batching: bool = False
+
+
+class RepeatVotes(_Input, frozen=True):
+    collector: int
 
 
 class TakeToken(_Input, frozen=True):
@@ -120,6 +130,7 @@ class StartWitnessRound(_Input, frozen=True):
 
     call_id: int
     committed: Chain
+    keeper_count: int = 0
 
 
 class RequestReplacement(_Input, frozen=True):
@@ -175,6 +186,7 @@ Input = (
     | CheckAncestry
     | CatchUp
     | AcceptLatest
+    | RepeatVotes
     | TakeToken
     | DropToken
     | ProposeChild

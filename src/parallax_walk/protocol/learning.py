@@ -13,10 +13,10 @@ from parallax_walk.protocol.forks import (
     is_ancestry_hidden,
     is_conflict,
     is_first_history,
+    is_on_line,
 )
 from parallax_walk.protocol.outputs import AdvertiseVoter, Ready
 from parallax_walk.protocol.records import (
-    INITIAL_BALLOT,
     Certificate,
     Entry,
     Kind,
@@ -24,7 +24,7 @@ from parallax_walk.protocol.records import (
     Record,
 )
 from parallax_walk.protocol.rejoin import Identity, list_intact_ids
-from parallax_walk.protocol.state import PendingSave, ReplicaState, WitnessState
+from parallax_walk.protocol.state import ReplicaState, WitnessState
 from parallax_walk.protocol.verification import check_chain, verify_certificate
 
 MAX_RECENT_COUNT = 32
@@ -77,13 +77,15 @@ def commit_chain(ready: Ready, committed: Chain) -> None:
     acceptor = learn_commit(state.acceptor, committed)
     accepted, latest = acceptor.accepted, state.latest.rebase(committed)
     descendants: dict[bytes, Entry] = {}
-    for record_hash, entry in state.uncommitted.items():
-        if entry.record.parent_hash == anchor.hash or entry.record.parent_hash in descendants:
-            descendants[record_hash] = entry
+    for entry in sorted(state.uncommitted.values(), key=lambda item: item.record.slot):
+        record = entry.record
+        is_linked = record.parent_hash == anchor.hash or record.parent_hash in descendants
+        if is_linked or (record.slot > anchor.slot and is_on_line(anchor, record)):
+            descendants[record.hash] = entry
     pending_saves = dict(ready.state.pending_saves)
     for record in (*ancestors, anchor):
         if save := pending_saves.get(record.hash):
-            pending_saves[record.hash] = PendingSave(save.entry, is_committed=True)
+            pending_saves[record.hash] = save._replace(is_committed=True)
     ready.update_state(
         acceptor=acceptor,
         fork=state.fork if anchor.generation == state.anchor.generation else None,
@@ -245,16 +247,9 @@ def _find_ancestors(state: ReplicaState, anchor: Record) -> list[Record]:
     ancestor_hashes = {anchor.parent_hash}
     records = []
     candidates = sorted(state.uncommitted.values(), key=lambda entry: -entry.record.slot)
-    # Competing records that close a term each have children in the next initial ballot. All
-    # candidates descend from the old anchor, so they share a line only if that opened the term.
-    is_term_known = get_term_id(state.anchor) == (*anchor.rank[:2], anchor.term)
-    is_single_line = is_term_known or anchor.ballot != INITIAL_BALLOT
-    line = (*anchor.rank[:2], anchor.term, anchor.ballot) if is_single_line else None
-    for entry in candidates:
-        record = entry.record
-        # The records of one ballot form a single line, so gaps within it do not matter.
-        is_on_line = (*record.rank[:2], record.term, record.ballot) == line
-        if record.hash in ancestor_hashes or (is_on_line and record.slot < anchor.slot):
+    for record in (entry.record for entry in candidates if entry.record.slot < anchor.slot):
+        # The records of one election form a single line, so gaps within it do not matter.
+        if record.hash in ancestor_hashes or is_on_line(record, anchor):
             ancestor_hashes.add(record.parent_hash)
             records.append(record)
     return records[::-1]

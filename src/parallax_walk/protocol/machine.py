@@ -33,8 +33,10 @@ def apply_input(state: ReplicaState, event: inputs.Input, environment: Environme
             _receive_message(ready, environment, origin, message)
         case inputs.ReceiveProposal(origin, proposal, is_repeat):
             voting.receive_proposal(ready, environment, origin, proposal, is_repeat)
-        case inputs.AcceptLatest():
-            voting.accept_latest(ready, environment)
+        case inputs.AcceptLatest(collector, is_batching):
+            voting.accept_latest(ready, environment, collector, is_batching)
+        case inputs.RepeatVotes(collector):
+            voting.repeat_votes(ready, environment, collector)
         case inputs.TakeToken(expects_save):
             holder.take_token(ready, expects_save)
         case inputs.ProposeChild(child):
@@ -47,8 +49,8 @@ def apply_input(state: ReplicaState, event: inputs.Input, environment: Environme
             learning.learn_chain(ready, environment, chain)
         case inputs.LearnWitnessed(chain):
             learning.learn_witnessed(ready, environment, chain)
-        case inputs.StartWitnessRound(call_id, committed):
-            witnessing.start_round(ready, call_id, committed)
+        case inputs.StartWitnessRound(call_id, committed, keeper_count):
+            witnessing.start_round(ready, call_id, committed, keeper_count)
         case inputs.InstallManifest(generation, recovery):
             learning.install_manifest(ready, generation, recovery)
         case inputs.ReportFork(fork):

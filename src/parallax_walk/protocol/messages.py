@@ -86,6 +86,8 @@ class AncestryReply(Message, frozen=True, tag=45):
 class WitnessRequest(Message, frozen=True, tag=60):
     call_id: int
     committed: Chain
+    # The number of sites that have reported the weights of `committed` on their disks.
+    keeper_count: int = 0
 
 
 class WitnessReply(Message, frozen=True, tag=61):

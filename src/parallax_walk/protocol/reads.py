@@ -30,9 +30,8 @@ def receive_request(
     state = ready.state
     if is_active(state, environment):
         has_lease = get_remaining_lease_s(state, environment) > 0
-        reply = ReadIndexReply(
-            request.round_id, state.identity.voter_id, state.acceptor.chain, has_lease
-        )
+        accepted = state.acceptor.chain.keep_slots(0, 0)
+        reply = ReadIndexReply(request.round_id, state.identity.voter_id, accepted, has_lease)
         ready.send_now([origin], reply)
 
 

@@ -43,6 +43,6 @@ def list_obtainable_proposals(
         for proposal in (report.acceptor.accepted, report.latest):
             if (rebased := proposal.rebase(committed)) is None:
                 continue
-            for count, entry in enumerate(rebased.chain.entries[1:], 2):
+            for count, entry in enumerate(rebased.chain.get_linked_prefix().entries[1:], 2):
                 if rebased.is_votable(entry.record) and entry.record.weights_hash in known_hashes:
                     yield Proposal(rebased.ballot, rebased.chain.get_prefix(count))

@@ -1,15 +1,24 @@
-"""The receiver of a record: counting its votes, and acknowledging its update as saved."""
+"""Counting the votes for a record, and acknowledging a received update as saved."""
 
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.environment import Environment
+from parallax_walk.protocol.forks import is_on_line
 from parallax_walk.protocol.learning import commit_chain
 from parallax_walk.protocol.messages import Votes
 from parallax_walk.protocol.outputs import AcknowledgeSave, AnnounceCommit, Ready
-from parallax_walk.protocol.records import Certificate, Signature, encode_vote
+from parallax_walk.protocol.records import Certificate, Record, Signature, encode_vote
+from parallax_walk.protocol.state import PendingSave
 from parallax_walk.protocol.verification import is_valid_vote
 
 # An update that is still unacknowledged this many slots later is left to its descendants.
-MAX_PENDING_SLOT_COUNT = 1024
+MAX_PENDING_SLOT_COUNT = 4096
+# As many disks as four voters and a receiver. The loss of a quorum of acceptors then leaves one.
+WEIGHT_COPY_COUNT = 5
+
+
+def get_diff_hash(record: Record) -> bytes | None:
+    """Return the hash of the diff of `record` if that was staged, as with lookahead."""
+    return record.visit.diff_hash if record.visit else None
 
 
 def receive_votes(ready: Ready, environment: Environment, origin: int, votes: Votes) -> None:
@@ -33,8 +42,19 @@ def receive_votes(ready: Ready, environment: Environment, origin: int, votes: Vo
             ready.immediate_outputs.append(AnnounceCommit(committed))
 
 
+def record_keepers(ready: Ready, kept: Record, keeper_count: int) -> None:
+    """Note the saves that the weights of `kept` cover, if enough disks have those."""
+    if keeper_count >= WEIGHT_COPY_COUNT and ready.state.pending_saves:
+        saves = {
+            record_hash: save._replace(kept_slot=kept.slot)
+            for record_hash, save in ready.state.pending_saves.items()
+            if save.kept_slot is None and is_on_line(save.entry.record, kept)
+        }
+        ready.update_state(pending_saves={**ready.state.pending_saves, **saves})
+
+
 def acknowledge_saves(ready: Ready, environment: Environment) -> None:
-    """An update is saved once it is witnessed, and its weights and certificate are on this disk."""
+    """An update is saved once it is witnessed, protected, and its certificate is on this disk."""
     state, witnessed = ready.state, ready.state.witnessed
     remaining = {}
     for record_hash, save in state.pending_saves.items():
@@ -42,9 +62,21 @@ def acknowledge_saves(ready: Ready, environment: Environment) -> None:
         if record.epoch < witnessed.epoch or record.slot + MAX_PENDING_SLOT_COUNT < witnessed.slot:
             continue
         is_witnessed = save.is_committed and record.slot <= witnessed.slot
-        if not (is_witnessed and environment.has_stored_weights(record.weights_hash)):
+        if not (is_witnessed and _is_protected(save, witnessed, environment)):
             remaining[record_hash] = save
         elif state.fork is None:
             ready.durable_outputs.append(AcknowledgeSave(save.entry))
     if len(remaining) != len(state.pending_saves):
         ready.update_state(pending_saves=remaining)
+
+
+def _is_protected(save: PendingSave, witnessed: Record, environment: Environment) -> bool:
+    """This disk needs weights with the update, or its diff if enough others have such weights."""
+    record = save.entry.record
+    if environment.has_stored_weights(record.weights_hash):
+        return True
+    if get_diff_hash(record) is None:
+        return False
+    is_kept = save.kept_slot is not None and save.kept_slot <= witnessed.slot
+    has_diff = environment.has_stored_diff(record.weights_hash)
+    return (is_kept and has_diff) or environment.has_stored_weights(witnessed.weights_hash)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal, TermId
 from parallax_walk.protocol.environment import Environment
-from parallax_walk.protocol.forks import Fork
+from parallax_walk.protocol.forks import Fork, is_on_line
 from parallax_walk.protocol.leases import Lease
 from parallax_walk.protocol.messages import (
     ConfirmationRequest,
@@ -37,6 +37,8 @@ class PendingSave(NamedTuple):
 
     entry: Entry
     is_committed: bool
+    # The slot of the first round for it or a descendant whose weights have enough keepers.
+    kept_slot: int | None = None
 
 
 class Candidacy(msgspec.Struct, frozen=True):
@@ -102,9 +104,9 @@ class ReplicaState(msgspec.Struct, frozen=True):
 
     # The anchor of `acceptor`, with its certificate.
     committed: Chain
-    # The highest-ranking proposal seen, rebased to `committed`.
+    # The highest-ranking proposal seen, rebased to `committed`. Known records fill its gaps.
     latest: Proposal
-    # Every known record that descends from the anchor, by hash, parents first.
+    # Every known record that descends from the anchor, by hash.
     uncommitted: Mapping[bytes, Entry]
     # The generation of the manifest. It fences all earlier ones.
     min_generation: int
@@ -217,8 +219,16 @@ def observe_proposal(state: ReplicaState, proposal: Proposal) -> ReplicaState:
     if rebased is None or rebased.chain.anchor.hash != state.anchor.hash:
         return state
     entries = {entry.record.hash: entry for entry in rebased.chain.entries[1:]}
+    uncommitted = {**state.uncommitted, **entries}
     latest = rebased if rebased.rank > state.latest.rank else state.latest
-    return replace(state, latest=latest, uncommitted={**state.uncommitted, **entries})
+    if (chain := latest.chain).has_gap:
+        tail = chain.tail
+        by_slot = {e.record.slot: e for e in uncommitted.values() if is_on_line(e.record, tail)}
+        by_slot |= {entry.record.slot: entry for entry in chain.entries}
+        if len(by_slot) > len(chain.entries):
+            filled = tuple(by_slot[slot] for slot in sorted(by_slot))
+            latest = Proposal(latest.ballot, Chain(chain.certificate, filled))
+    return replace(state, latest=latest, uncommitted=uncommitted)
 
 
 def is_active(state: ReplicaState, environment: Environment) -> bool:

@@ -8,6 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from parallax_walk.errors import InvalidMessageError, UnknownSiteError
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.forks import is_conflict, is_on_line
 from parallax_walk.protocol.records import (
     Certificate,
     Kind,
@@ -96,8 +97,14 @@ def check_chain(chain: Chain, site_count: int) -> None:
             sites.append(record.next_holder.site)
         if min(sites) < 0 or max(sites) >= site_count:
             raise UnknownSiteError(f"slot {record.slot} names a site outside the manifest")
-    for parent, child in pairwise(chain.entries):
-        check_child(parent.record, child.record)
+    for previous, record in pairwise(entry.record for entry in chain.entries):
+        is_after_gap = (
+            record.parent_hash != previous.hash
+            and record.configuration == previous.configuration
+            and record.slot > previous.slot + 1
+        )
+        if not (is_after_gap and is_on_line(previous, record)) or is_conflict(previous, record):
+            check_child(previous, record)
 
 
 def is_valid_vote(

@@ -9,8 +9,20 @@ from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.learning import learn_unrequested_chain
 from parallax_walk.protocol.messages import Commit, Promise, PromiseRequest, Reject
 from parallax_walk.protocol.outputs import Ready, RecordHeartbeat, Send, SendVotes
-from parallax_walk.protocol.records import Ballot
+from parallax_walk.protocol.records import Ballot, Record
 from parallax_walk.protocol.state import ReplicaState, is_active, observe_proposal
+
+# Records that follow each other within about this time share one certificate.
+BATCH_DURATION_MS, MAX_BATCH_LENGTH = 100, 8
+
+
+def ends_batch(record: Record) -> bool:
+    """Return whether every acceptor signs `record`. A vote covers the records before it too."""
+    interval_ms = record.typical_interval_ms or BATCH_DURATION_MS
+    max_length = min(BATCH_DURATION_MS // interval_ms, MAX_BATCH_LENGTH)
+    # The lengths are powers of two, so a change of the estimate leaves the batches aligned.
+    length = 1 << max(1, max_length).bit_length() - 1
+    return record.slot % length == 0 or record.closes_term or record.slot == record.election_slot
 
 
 def may_vote(state: ReplicaState, ballot: Ballot) -> bool:
@@ -47,14 +59,18 @@ def receive_proposal(
         ready.durable_outputs += _create_votes(state, 0, origin)
 
 
-def accept_latest(ready: Ready, environment: Environment) -> None:
-    """Accept the newest record of the latest proposal whose weights are on disk, and vote."""
+def accept_latest(
+    ready: Ready, environment: Environment, collector: int | None, is_batching: bool
+) -> None:
+    """Accept the newest record before the first gap whose weights are on disk, and vote."""
     proposal, old = ready.state.latest, ready.state.acceptor
     if not may_vote(ready.state, proposal.ballot) or not can_answer(ready.state, environment):
         return
-    for index in range(proposal.chain.uncommitted_count, 0, -1):
+    for index in range(proposal.chain.get_linked_prefix().uncommitted_count, 0, -1):
         record = proposal.chain.entries[index].record
         if not environment.has_stored_weights(record.weights_hash):
+            continue
+        if is_batching and not ends_batch(record):
             continue
         # A later ballot adopts such a record only if an acceptor has accepted it, as releases up
         # to 0.4.0 did. It may then be committed, and no other record can have its slot.
@@ -66,8 +82,14 @@ def accept_latest(ready: Ready, environment: Environment) -> None:
         if acceptor is not None:
             voted_slot = old.chain.tail.slot if old.accepted_ballot == proposal.ballot else 0
             ready.update_state(acceptor=acceptor)
-            ready.durable_outputs += _create_votes(ready.state, voted_slot, None)
+            ready.durable_outputs += _create_votes(ready.state, voted_slot, collector, True)
             return
+
+
+def repeat_votes(ready: Ready, environment: Environment, collector: int) -> None:
+    state = ready.state
+    if may_vote(state, state.acceptor.accepted_ballot) and can_answer(state, environment):
+        ready.durable_outputs += _create_votes(state, 0, collector, True)
 
 
 def receive_promise_request(
@@ -107,15 +129,20 @@ def _send_rejection(ready: Ready, destination: int) -> None:
 
 
 def _create_votes(
-    state: ReplicaState, after_slot: int, destination: int | None
+    state: ReplicaState, after_slot: int, destination: int | None, is_collector: bool = False
 ) -> tuple[SendVotes, ...]:
-    """Vote for the accepted records after `after_slot`, by default to their receivers."""
+    """Vote for the accepted records after `after_slot`, by default to their receivers.
+
+    A collector gets the votes for the newest record and for the ends of batches.
+    """
     accepted = state.acceptor.accepted
     hashes_by_site: dict[int, list[bytes]] = {}
     for entry in accepted.chain.entries[:0:-1]:
         record = entry.record
         if record.slot > after_slot and accepted.is_votable(record):
             if destination is not None:
+                if is_collector and not (record is accepted.chain.tail or ends_batch(record)):
+                    continue
                 site = destination
             elif record.ballot == accepted.ballot and record.next_holder is not None:
                 site = record.next_holder.site

@@ -19,6 +19,7 @@ from parallax_walk.protocol.messages import (
 )
 from parallax_walk.protocol.outputs import AnswerCall, CallMembers, Ready
 from parallax_walk.protocol.quorums import count_fencing_lists, has_witness_quorum, list_memberships
+from parallax_walk.protocol.saves import record_keepers
 from parallax_walk.protocol.state import PendingConfirmation, ReplicaState, WitnessRound
 
 # Rounds overlap while a quorum needs a slow disk.
@@ -33,10 +34,10 @@ def merge_replies(first: WitnessReply, second: WitnessReply) -> WitnessReply:
     return WitnessReply(first.call_id, first.sites | second.sites)
 
 
-def start_round(ready: Ready, call_id: int, committed: Chain) -> None:
+def start_round(ready: Ready, call_id: int, committed: Chain, keeper_count: int) -> None:
     rounds = [*ready.state.rounds.items(), (call_id, WitnessRound(committed))]
     ready.update_state(last_call_id=call_id, rounds=dict(rounds[-MAX_OPEN_ROUND_COUNT:]))
-    ready.immediate_outputs.append(CallMembers(WitnessRequest(call_id, committed)))
+    ready.immediate_outputs.append(CallMembers(WitnessRequest(call_id, committed, keeper_count)))
 
 
 def receive_request(
@@ -57,6 +58,7 @@ def receive_request(
             witness=replace(state.witness, acknowledged=committed),
             unwitnessed=(*state.unwitnessed, committed)[-MAX_OPEN_ROUND_COUNT:],
         )
+    record_keepers(ready, committed.anchor, request.keeper_count)
     sites = frozenset(() if state.identity.has_lost_state else [state.holder.site])
     ready.durable_outputs.append(AnswerCall(origin, WitnessReply(request.call_id, sites)))
 

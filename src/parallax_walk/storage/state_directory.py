@@ -16,6 +16,7 @@ from parallax_walk.errors import ConfigurationError, CorruptDataError, StorageEr
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.storage import layout, salvage
+from parallax_walk.storage.blob_directory import BlobDirectory
 from parallax_walk.storage.checksums import (
     CHECKSUMMED_COLUMNS,
     append_checksum,
@@ -30,7 +31,6 @@ from parallax_walk.storage.continuity import (
 from parallax_walk.storage.layout import decode_stored
 from parallax_walk.storage.ledger_gaps import find_gaps
 from parallax_walk.storage.marker_files import MarkerFiles
-from parallax_walk.storage.store import MissingBlobError
 from parallax_walk.storage.write_ahead_log import has_foreign_log
 
 logger = logging.getLogger(__name__)
@@ -135,6 +135,7 @@ class StateDirectory:
             for partial_file in (*self._blob_directory.glob("*.partial"), *partial_copies):
                 partial_file.unlink()
             try:
+                self._blobs = BlobDirectory(self._blob_directory, self._directory_descriptor)
                 self._load_state(last_run_paths)
             except BaseException:
                 os.close(self._directory_descriptor)
@@ -249,53 +250,22 @@ class StateDirectory:
         return self._ledger_end
 
     def write_blob(self, name: str, data: bytes) -> None:
+        self.write_blobs({name: data})
+
+    def write_blobs(self, blobs: Mapping[str, bytes]) -> None:
         with self._translate_errors():
-            # The next write reuses a file that a failed one could not delete.
-            partial_path = self._get_blob_path("write.partial")
-            descriptor = os.open(partial_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
-            try:
-                with open(descriptor, "wb") as file:
-                    file.write(data)
-                    file.flush()
-                    os.fsync(descriptor)
-                os.replace(partial_path, self._get_blob_path(name))
-            except OSError:
-                os.unlink(partial_path)
-                raise
-            os.fsync(self._directory_descriptor)
+            self._blobs.write_blobs(blobs)
 
     def read_blob(self, name: str) -> bytes:
-        path = self._get_blob_path(name)
-        try:
-            with open(path, "rb") as file:
-                return file.read()
-        except OSError as error:
-            # Every file seems to be missing while its volume is detached.
-            is_missing = isinstance(error, FileNotFoundError) and os.path.isdir(
-                self._blob_directory
-            )
-            error_type = MissingBlobError if is_missing else StorageError
-            raise error_type(f"cannot read {path}: {error.strerror}") from error
+        return self._blobs.read_blob(name)
 
     def delete_blobs(self, names: Sequence[str]) -> None:
-        errors = []
-        for name in names:
-            try:
-                with self._translate_errors(), suppress(FileNotFoundError):
-                    os.unlink(self._get_blob_path(name))
-            except StorageError as error:
-                errors.append(error)
-        if errors:
-            raise errors[0]
+        with self._translate_errors():
+            self._blobs.delete_blobs(names)
 
     def list_blobs(self) -> list[str]:
         with self._translate_errors():
-            names = sorted(os.listdir(self._blob_directory))
-            return sorted(names, key=lambda name: os.lstat(self._get_blob_path(name)).st_mtime_ns)
-
-    def _get_blob_path(self, name: str) -> str:
-        """Return a string, because pathlib would intern every new `name`, which grows the heap."""
-        return os.path.join(self._blob_directory, name)
+            return self._blobs.list_blobs()
 
     def _raise_ledger_end(self, slot: int) -> None:
         self._database.execute("UPDATE identity SET ledger_end = max(ledger_end, ?)", (slot,))

@@ -53,6 +53,9 @@ class Store(Protocol):
 
     def write_blob(self, name: str, data: bytes) -> None: ...
 
+    def write_blobs(self, blobs: Mapping[str, bytes]) -> None:
+        """Write `blobs` at the cost of one. Deleted ones can return at the next opening."""
+
     def read_blob(self, name: str) -> bytes: ...
 
     def delete_blobs(self, names: Sequence[str]) -> None: ...

@@ -11,6 +11,7 @@ import msgspec
 from parallax_walk.config.recovery_histories import is_history_ambiguous, select_history
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.diff_log import MAX_LAG_COUNT
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.forks import is_history_abandoned, may_have_other_history
 from parallax_walk.protocol.inventory import (
@@ -38,6 +39,8 @@ from parallax_walk.storage.layout import (
 MAX_UNCONFIRMED_COUNT = 8
 # The labels that are kept without a file, because its write may still be queued.
 MAX_UNWRITTEN_COUNT = 32
+# The database has the labels of this many diffs of a log. Their file names label the older ones.
+MAX_STORED_DIFF_COUNT = 64
 
 
 class WeightCatalog:
@@ -93,7 +96,12 @@ class WeightCatalog:
         bases = self._weights.get_file_bases()
         unsaved = {save.entry.record.weights_hash for save in state.pending_saves.values()}
         unwritten = [item for item in self._labels if item not in bases and item not in unsaved]
-        for weights_hash in unwritten[:-MAX_UNWRITTEN_COUNT]:
+        # A log can lag behind its records.
+        newest_step = max(
+            (self._labels[item].step for item in bases if item in self._labels), default=0
+        )
+        lag = state.latest.chain.tail.step - newest_step if state.is_acceptor_site else 0
+        for weights_hash in unwritten[: -MAX_UNWRITTEN_COUNT - min(max(0, lag), MAX_LAG_COUNT)]:
             del self._labels[weights_hash]
         self._versions = {key: item for key, item in self._versions.items() if key in self._labels}
         inventory = Inventory(
@@ -107,7 +115,11 @@ class WeightCatalog:
         )
         if inventory != self._inventory:
             self._inventory = inventory
-            self._writer.set_value(INVENTORY_KEY, msgspec.msgpack.encode(inventory))
+            diffs = [x for x in inventory.labels if bases[x.weights_hash] and _is_in_file_name(x)]
+            omitted = {label.weights_hash for label in diffs[:-MAX_STORED_DIFF_COUNT]}
+            labels = tuple(item for item in inventory.labels if item.weights_hash not in omitted)
+            stored = msgspec.structs.replace(inventory, labels=labels)
+            self._writer.set_value(INVENTORY_KEY, msgspec.msgpack.encode(stored))
         return inventory
 
     def record_commits(self, old: ReplicaState, state: ReplicaState, records: list[Record]) -> None:
@@ -165,6 +177,10 @@ class WeightCatalog:
         merge_labels(self._labels, labels)
         for version in (state.anchor.published, *self.listed_versions):
             self._versions[version.weights_hash] = version
+
+
+def _is_in_file_name(label: WeightLabel) -> bool:
+    return label.origin is not None and not label.is_leftover
 
 
 def _sort_by_age(bases: Mapping[bytes, bytes | None]) -> list[bytes]:

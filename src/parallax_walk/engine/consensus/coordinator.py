@@ -7,15 +7,13 @@ from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.member_calls import MemberCalls
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.recipients import has_log
 from parallax_walk.engine.messages import KeepWeights, WeightsKept
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.inputs import StartWitnessRound
 from parallax_walk.protocol.messages import ConfirmationRequest, MemberRequest, WitnessRequest
+from parallax_walk.protocol.saves import WEIGHT_COPY_COUNT
 from parallax_walk.protocol.state import get_remaining_lease_s
-
-# The loss of a quorum of acceptors then leaves one disk with the weights of a witnessed record.
-# A round waits for them up to one interval.
-WEIGHT_COPY_COUNT = 5
 
 
 @dataclass(slots=True)
@@ -42,6 +40,7 @@ class Coordinator:
         self._preparation: _Preparation | None = None
         # The start and the weights of the last round that reached this site, from any coordinator.
         self._round_started_at, self._round_weights_hash = -math.inf, b""
+        self._round_keeper_count = 0
         self._wakeup_at = self._requested_at = -math.inf
         self._last_request: object = None
         context.network.subscribe(WeightsKept, self._receive_keeper)
@@ -113,7 +112,8 @@ class Coordinator:
         record, sites = committed.anchor, set[int]()
         if record.weights_hash != self._round_weights_hash and record != context.witnessed:
             sites.update(site for site, _ in (*record.acceptors, *record.child_acceptors))
-            sites.update(record.next_holder[:1] if record.next_holder else ())
+            if record.next_holder and not has_log(context, self._replica.latest.chain):
+                sites.add(record.next_holder.site)
             context.network.multicast(sites, KeepWeights(record.weights_hash, record.rank))
         deadline = context.get_time() + get_round_interval_s(context)
         self._preparation = _Preparation(committed, deadline, frozenset(sites))
@@ -124,7 +124,12 @@ class Coordinator:
         has_copies = len(preparation.keepers) >= min(WEIGHT_COPY_COUNT, possible_count)
         if has_copies or context.get_time() >= preparation.deadline:
             self._preparation = None
-            self._replica.apply_input(StartWitnessRound(context.create_id(), preparation.committed))
+            committed, keeper_count = preparation.committed, len(preparation.keepers)
+            if committed.anchor.weights_hash == self._round_weights_hash:
+                keeper_count = max(keeper_count, self._round_keeper_count)
+            self._replica.apply_input(
+                StartWitnessRound(context.create_id(), committed, keeper_count)
+            )
 
     def _receive_keeper(self, origin: int, message: WeightsKept) -> None:
         preparation = self._preparation
@@ -136,3 +141,4 @@ class Coordinator:
         if isinstance(request, WitnessRequest):
             self._round_started_at = self._context.get_time()
             self._round_weights_hash = request.committed.anchor.weights_hash
+            self._round_keeper_count = request.keeper_count

@@ -67,5 +67,8 @@ class SiteEnvironment:
         is_blocked = weights_hash in self._weights.update_check.blocked_hashes
         return self._weights.is_stored(weights_hash) and not is_blocked
 
+    def has_stored_diff(self, weights_hash: bytes) -> bool:
+        return self._weights.files.has_diff(weights_hash)
+
     def list_available_weights(self, recent_hashes: Iterable[bytes]) -> list[bytes]:
         return [*self._weights.list_file_hashes(), *filter(self._weights.get, recent_hashes)]

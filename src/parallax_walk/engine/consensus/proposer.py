@@ -6,20 +6,27 @@ from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.recipients import has_log, list_log_sites
+from parallax_walk.engine.log.staging import DiffStager
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.weights.cache import ChildWeights
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.inputs import ProposeChild, ProposeElected
+from parallax_walk.protocol.saves import get_diff_hash
 
 MAX_REPEAT_COUNT = 8
 
 
 class Proposer:
-    def __init__(self, context: Context, replica: Replica, sender: HandoffSender) -> None:
+    def __init__(
+        self, context: Context, replica: Replica, sender: HandoffSender, stager: DiffStager
+    ) -> None:
         self._context = context
         self._replica = replica
         self.sender = sender
+        self._stager = stager
         self._pending: Proposal | None = None
         self._sent_at = 0.0
         self._repeat_count = 0
@@ -40,7 +47,10 @@ class Proposer:
         proposal = self._replica.apply_input(event).proposal
         assert proposal is not None
         context, record = self._context, proposal.chain.tail
-        self.sender.send_proposal(Propose(proposal, is_repeat=False), route, update)
+        if has_log(context, proposal.chain):
+            self._send_record(proposal, update, is_elected=isinstance(event, ProposeElected))
+        else:
+            self.sender.send_proposal(Propose(proposal, is_repeat=False), route, update)
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0
         self._reachable = context.topology.get_view().reachable
         context.log_event(
@@ -60,6 +70,8 @@ class Proposer:
 
     def repeat_proposal(self, proposal: Proposal) -> None:
         destinations = _list_destinations(proposal)
+        if has_log(self._context, proposal.chain):
+            proposal = _shorten_proposal(proposal)
         self._context.network.multicast(destinations, Propose(proposal, is_repeat=True))
 
     def poll(self) -> None:
@@ -80,6 +92,29 @@ class Proposer:
         self._reachable = reachable
         self.repeat_proposal(pending)
 
+    def _send_record(
+        self, proposal: Proposal, update: ChildWeights | None, is_elected: bool
+    ) -> None:
+        """Send the token, and then its record to the sites of the log, which have the others."""
+        context, network, record = self._context, self._context.network, proposal.chain.tail
+        token, receiver = Propose(_shorten_proposal(proposal), False), record.next_holder
+        sites = list_log_sites(proposal.chain) - {context.site}
+        if receiver is not None and receiver.site != context.site:
+            network.send(receiver.site, token)
+        diff_hash = get_diff_hash(record)
+        if is_elected:
+            network.multicast(sites, Propose(proposal, False))
+        elif update is not None and diff_hash is None:
+            self.sender.send_proposal(token, (), update)
+        else:
+            sites.difference_update(receiver[:1] if receiver else ())
+            priorities = dict.fromkeys(sorted(sites), ACCEPTOR_PRIORITY)
+            network.send_on_tree(
+                network.plan_shared_multicast(priorities, record.diff_size, ()), token, []
+            )
+        if diff_hash and update and update.diff and receiver:
+            self._stager.send_to_receiver(diff_hash, update.diff, receiver)
+
     def _has_expired(self) -> bool:
         overdue_s = (self._repeat_count - MAX_REPEAT_COUNT) * timeouts.PROPOSAL_REPEAT_INTERVAL_S
         return overdue_s >= 0 and overdue_s >= get_vote_delay_s(
@@ -87,9 +122,15 @@ class Proposer:
         )
 
 
+def _shorten_proposal(proposal: Proposal) -> Proposal:
+    """Keep the tail's parent, so that an author that stops while it sends leaves no gap."""
+    slot = proposal.chain.tail.slot
+    return Proposal(proposal.ballot, proposal.chain.keep_slots(slot - 1, slot))
+
+
 def _list_destinations(proposal: Proposal) -> set[int]:
     """Return the acceptors and the receiver of `proposal`."""
-    destinations = {voter.site for voter in proposal.chain.get_voters()}
+    destinations = list_log_sites(proposal.chain)
     if proposal.chain.tail.next_holder is not None:
         destinations.add(proposal.chain.tail.next_holder.site)
     return destinations

@@ -1,26 +1,44 @@
-"""Storing the weights that this site received with the token, and announcing commits and saves."""
+"""Storing what this site received with the token, and announcing commits and saves."""
+
+import math
 
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.diff_log import DiffLog
+from parallax_walk.engine.log.recipients import has_log, list_log_sites
+from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.protocol.candidate import has_quorum
+from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
 from parallax_walk.protocol.inputs import AcknowledgeSaves
 from parallax_walk.protocol.messages import Commit
 from parallax_walk.protocol.outputs import AcknowledgeSave, AnnounceCommit
 from parallax_walk.protocol.records import Entry, Kind, Record
+from parallax_walk.protocol.saves import get_diff_hash
 from parallax_walk.walk.state import decode_walk_state
 
 # Sites that the token cannot reach before the next commit only need to hear that their visit is
 # near. They get this many certificates while they pass through the route.
 FAR_COMMIT_COUNT = 4
+# A certificate for a fast token goes to the site that it will reach in this time.
+COMMIT_LEAD_MS = 250
+# A receiver of a staged diff waits this long after the witness round for one with enough keepers.
+KEEPER_TIMEOUT_S = 2.5
 
 
 class ReceiverRole:
-    def __init__(self, context: Context, replica: Replica, weights: WeightStore) -> None:
+    def __init__(
+        self, context: Context, replica: Replica, weights: WeightStore, log: DiffLog
+    ) -> None:
         self._context = context
         self._replica = replica
         self._weights = weights
+        self._log = log
+        self._committed_records: list[Record] = []
+        # Since when a save has been witnessed without its keepers or its diff.
+        self._unprotected_since = math.inf
         self._quiet_until = float("-inf")
         self._has_walk_started = replica.anchor.has_walk_started
         replica.add_commit_listener(self._log_elections)
@@ -39,7 +57,9 @@ class ReceiverRole:
         replica, chain = self._replica, self._replica.latest.chain
         if replica.state.pending_saves and not self.is_quiet:
             replica.apply_input(AcknowledgeSaves())
-        entries = [save.entry for save in replica.state.pending_saves.values()]
+        saves = [save.entry for save in replica.state.pending_saves.values()]
+        entries = [entry for entry in saves if get_diff_hash(entry.record) is None]
+        self._protect_staged_saves([item.record for item in saves if item not in entries])
         self._require_received_weights(entries)
         voters = filter(self._context.topology.is_present, chain.anchor.child_acceptors)
         # Without a quorum, keep the uncommitted weights: their voters may come back restored.
@@ -48,6 +68,19 @@ class ReceiverRole:
         for entry in entries:
             if not self._weights.is_stored(entry.record.weights_hash):
                 self._weights.store(entry.record.weights_hash)
+
+    def _protect_staged_saves(self, records: list[Record]) -> None:
+        """Store their diffs, and the witnessed weights if too few other disks have those."""
+        weights, witnessed, now = self._weights, self._replica.witnessed, self._context.get_time()
+        for record in records:
+            self._log.require_diff(record)
+        if not any(record.slot <= witnessed.anchor.slot for record in records):
+            self._unprotected_since = math.inf
+            return
+        self._unprotected_since = min(self._unprotected_since, now)
+        is_due = now - self._unprotected_since > KEEPER_TIMEOUT_S and not self._log.is_following
+        if is_due and weights.require_tail("save", witnessed, ACCEPTOR_PRIORITY):
+            weights.store(witnessed.anchor.weights_hash)
 
     def _require_received_weights(self, entries: list[Entry]) -> None:
         """The token may have left before its weights arrived, and a save still needs them."""
@@ -59,6 +92,7 @@ class ReceiverRole:
                 self._weights.require_received(record, chain)
 
     def _log_elections(self, records: list[Record]) -> None:
+        self._committed_records = records
         for record in records:
             if record.author == self._context.site and record.kind is Kind.REGENERATE:
                 self._context.log_event(events.Regenerated(epoch=record.epoch, slot=record.slot))
@@ -71,15 +105,26 @@ class ReceiverRole:
 
     def _announce_commit(self, output: AnnounceCommit) -> None:
         context, entry, record = self._context, output.committed.entries[0], output.committed.anchor
-        route = decode_walk_state(entry.walk_state).route
-        if record.slot % max(1, len(route) // FAR_COMMIT_COUNT):
-            route = route[: context.manifest.walk.max_slots_in_flight + 1]
-        destinations = {
-            record.author,
-            *(voter.site for voter in (*record.acceptors, *record.child_acceptors)),
-            *route,
-        }
+        destinations = {record.author, *dict(record.acceptors), *dict(record.child_acceptors)}
+        if has_log(context, self._replica.latest.chain):
+            destinations.update(self._list_waiting_sites())
+        else:
+            route = decode_walk_state(entry.walk_state).route
+            if record.slot % max(1, len(route) // FAR_COMMIT_COUNT):
+                route = route[: context.manifest.walk.max_slots_in_flight + 1]
+            destinations.update(route)
         context.network.multicast(destinations - {context.site}, Commit(output.committed))
+
+    def _list_waiting_sites(self) -> list[int]:
+        """The token carries a certificate on, and every member gets that of each witness round."""
+        chain = self._replica.latest.chain
+        sites = [*list_log_sites(chain), *(record.author for record in self._committed_records)]
+        sites += chain.tail.next_holder[:1] if chain.tail.next_holder else ()
+        if chain.uncommitted_count > MAX_UNCOMMITTED_COUNT // 8:
+            count = COMMIT_LEAD_MS // max(1, chain.tail.typical_interval_ms)
+            count = min(count, MAX_UNCOMMITTED_COUNT // 2)
+            sites += Schedule(self._context, chain.entries[-1]).list_upcoming(count)[-1:]
+        return sites
 
     def _log_save(self, output: AcknowledgeSave) -> None:
         record, visit = output.entry.record, output.entry.record.visit

@@ -12,6 +12,7 @@ from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.weight_search import WeightSearch
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.recipients import has_log
 from parallax_walk.engine.messages import PreVoteGrant, PreVoteRequest
 from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.engine.weights.store import WeightStore
@@ -251,6 +252,8 @@ class Regenerator:
 
     def _require_weights(self, candidacy: Candidacy, chain: Chain) -> bool:
         weights_hash = chain.tail.weights_hash
+        if has_log(self._context, chain) and self._weights.is_stored(weights_hash):
+            return True
 
         def find_sources() -> list[list[int]]:
             likely = [

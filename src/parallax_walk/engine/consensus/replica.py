@@ -30,7 +30,7 @@ from parallax_walk.protocol.outputs import (
 )
 from parallax_walk.protocol.records import Entry, LedgerRow, Record, encode_vote
 from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
-from parallax_walk.protocol.saves import MAX_PENDING_SLOT_COUNT
+from parallax_walk.protocol.saves import MAX_PENDING_SLOT_COUNT, get_diff_hash
 from parallax_walk.protocol.state import ReplicaState, WitnessState, create_state, is_active
 from parallax_walk.protocol.versions import Version
 from parallax_walk.storage import layout
@@ -190,6 +190,8 @@ class Replica:
         for state in self.writer.list_states():
             for chain in (state.witness.witnessed, state.witness.acknowledged, *state.unwitnessed):
                 yield chain.anchor.weights_hash
+        # A site that lags behind, or starts a visit, can ask for any of these.
+        yield from (x.weights_hash for x in self._unwitnessed_records if get_diff_hash(x))
         for save in self.state.pending_saves.values():
             yield save.entry.record.weights_hash
 

@@ -1,8 +1,11 @@
 """An acceptor's suspicion that the token is lost. Suspicion only ever starts an election."""
 
+import math
+
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.diff_log import DiffLog
 from parallax_walk.engine.messages import PreVoteGrant, PreVoteRequest, Resign
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.inputs import Receive
@@ -36,15 +39,19 @@ class SilenceTimeouts:
 class Watchdog:
     """Watches the one process that owes the next step: the holder, or a candidate."""
 
-    def __init__(self, context: Context, replica: Replica, weights: WeightStore) -> None:
+    def __init__(
+        self, context: Context, replica: Replica, weights: WeightStore, log: DiffLog
+    ) -> None:
         self._context = context
         self._replica = replica
         self._weights = weights
+        self._log = log
         self._watched_state: object = None
         self._progress_at = context.get_time()
         self._resigned_hashes: list[bytes] = []
         self._silence_timeouts = SilenceTimeouts()
         self._has_timed_out = False
+        self._orphaned_since = math.inf
         context.network.subscribe(Resign, self._receive_resignation)
         context.network.subscribe(PreVoteRequest, self._receive_pre_vote_request)
         replica.subscribe(RecordHeartbeat, self._record_heartbeat)
@@ -85,6 +92,8 @@ class Watchdog:
         is_running = self._context.topology.is_running(watched)
         if not is_running and now - self._progress_at > timeouts.STOPPED_GRACE_S:
             return True
+        if self._is_orphaned():
+            return True
         if self._weights.is_expecting(tail.weights_hash):
             return False
         if tail.hash in self._resigned_hashes and self.get_candidate_ballot() is None:
@@ -106,6 +115,16 @@ class Watchdog:
             idle_s <= timeouts.STOPPED_GRACE_S
             and replica.state.acceptor.chain.tail != replica.latest.chain.tail
         )
+
+    def _is_orphaned(self) -> bool:
+        """Return whether the commits wait for a record or a diff whose author has stopped."""
+        author, now = self._log.find_missing_author(), self._context.get_time()
+        is_stopped = (
+            author is not None and author not in self._context.topology.get_view().reachable
+        )
+        self._orphaned_since = min(self._orphaned_since, now) if is_stopped else math.inf
+        idle_s = now - max(self._orphaned_since, self._replica.committed_at)
+        return idle_s > timeouts.ORPHAN_TIMEOUT_S and self.get_candidate_ballot() is None
 
     def _record_heartbeat(self, heartbeat: RecordHeartbeat) -> None:
         watched, proposal = self.get_watched(), heartbeat.proposal

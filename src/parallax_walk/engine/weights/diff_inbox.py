@@ -1,13 +1,9 @@
 """The diffs that authors push, applied segment by segment as soon as their base is here."""
 
-from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import pairwise
 
 from parallax_walk.adapter.codec import is_encoded_update
-from parallax_walk.adapter.linear_hash import has_same_grid
-from parallax_walk.adapter.update_batch import apply_encoded_updates
 from parallax_walk.adapter.update_codec import UpdateDecoder
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
@@ -20,21 +16,14 @@ from parallax_walk.engine.weights.cache import (
     decode_and_verify,
     verify_weights,
 )
-from parallax_walk.engine.weights.diff_sender import get_early_diff_id
 from parallax_walk.errors import CorruptDataError, ParallaxError
-from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Record, compute_hash
+from parallax_walk.protocol.records import Record
 
 MAX_DIFF_COUNT = 64
 STALL_TIMEOUT_S = 1.0
 # Applies once the author, or any site that may have been a relay, has become unreachable.
 LOST_SITE_TIMEOUT_S = 0.2
-# Applies to a diff that only a later record has named. It may not be sent to this site.
-OVERTAKEN_TIMEOUT_S = 0.3
 UNUSED_TIMEOUT_S = 30.0
-# Early diffs are summed and applied at once if this many are waiting. A site that is training
-# lets them wait, which also keeps its event loop free for the token.
-MIN_BATCH_SIZE, MAX_BATCH_SIZE = 4, 32
 
 # The author and the diff id.
 DiffKey = tuple[int, int]
@@ -48,9 +37,8 @@ class IncomingDiff:
     # The sites that were reachable when the diff began.
     reachable: frozenset[int]
     assembly: Assembly = field(default_factory=Assembly)
-    # These four come with the proposal.
+    # These three come with the proposal.
     weights_hash: bytes | None = None
-    diff_hash: bytes | None = None
     size: int = 0
     trailer: bytes = b""
     decoder: UpdateDecoder | None = None
@@ -64,8 +52,6 @@ class DiffInbox:
         self._cache = cache
         # In order of arrival.
         self._diffs: dict[DiffKey, IncomingDiff] = {}
-        # The weights that this site has received with the token. No batch may skip them.
-        self.received_hashes: deque[bytes] = deque(maxlen=MAX_BATCH_SIZE)
         # The weights that the trainer was given. It gets the pages of their child as they decode.
         self.preloaded_hash = b""
         self._is_decoding = False
@@ -91,23 +77,15 @@ class DiffInbox:
 
     def expect_diff(self, author: int, end: DiffEnd, parent: Record, record: Record) -> None:
         """Name the diff that leads from `parent` to `record`. Its chunks may have arrived."""
-        diff = self._name_diff(author, end.diff_id, parent, record)
+        diff = self._get_diff(author, end.diff_id, parent.weights_hash)
+        diff.weights_hash, diff.size = record.weights_hash, record.diff_size
+        diff.updated_at = self._context.get_time()
         diff.assembly.count, diff.trailer = end.chunk_count, end.trailer
         self.poll()
 
-    def expect_early_diffs(self, chain: Chain) -> None:
-        """Expect the diffs that continue those here, because a later header can overtake them."""
-        known = {diff.weights_hash for diff in self._diffs.values()}
-        for parent, record in pairwise(entry.record for entry in chain.entries):
-            if record.weights_hash in known or record.weights_hash in self._cache:
-                continue
-            if parent.weights_hash in known or parent.weights_hash in self._cache:
-                known.add(record.weights_hash)
-                if (diff_id := get_early_diff_id(record)) is not None:
-                    self._name_diff(record.author, diff_id, parent, record)
-
-    def add_own_diff(self, parent: Record, record: Record, blob: bytes) -> None:
-        diff_id = get_early_diff_id(record) or 0
+    def add_diff(self, parent: Record, record: Record, blob: bytes) -> None:
+        """Apply the complete diff of `record` once the weights of `parent` are in memory."""
+        diff_id = self._context.create_id()
         self.expect_diff(record.author, DiffEnd(diff_id, 1, b""), parent, record)
         chunk = DiffChunk(diff_id, parent.weights_hash, 0, memoryview(blob))
         self.receive_chunk(record.author, chunk)
@@ -151,68 +129,8 @@ class DiffInbox:
             if (diff.weights_hash or b"") in self._cache or diff.updated_at < deadline:
                 del self._diffs[key]
             elif diff.has_new_input and (base := self._cache.get(diff.base_hash)):
-                batch = self._find_batch(diff)
-                if len(batch) < MAX_BATCH_SIZE and self._can_wait(diff):
-                    continue
-                if len(batch) >= MIN_BATCH_SIZE:
-                    self._apply_batch(batch, base.weights)
-                    return
                 diff.has_new_input = False
                 self._decode_new_chunks(key, diff, base.weights)
-
-    def _can_wait(self, diff: IncomingDiff) -> bool:
-        return (
-            self._context.has_early_visit
-            and self._can_skip_result(diff)
-            and not any(item.weights_hash in self.received_hashes for item in self._diffs.values())
-        )
-
-    def _can_skip_result(self, diff: IncomingDiff) -> bool:
-        """Return whether `diff` is an early update on its base's grid that no save needs."""
-        return (
-            not self._cache.is_acceptor
-            and diff.diff_hash is not None
-            and diff.author != self._context.site
-            and diff.weights_hash not in self.received_hashes
-            and has_same_grid(diff.base_hash, diff.weights_hash or b"")
-        )
-
-    def _find_batch(self, first: IncomingDiff) -> list[DiffKey]:
-        """Return the complete diffs that follow each other from `first`, on the newest branch."""
-        keys = {diff.base_hash: key for key, diff in self._diffs.items()}
-        batch, key = [], keys.pop(first.base_hash)
-        while (diff := self._diffs[key]).assembly.is_complete and self._can_skip_result(diff):
-            batch.append(key)
-            if diff.weights_hash not in keys:
-                break
-            key = keys.pop(diff.weights_hash)
-        return batch
-
-    def _apply_batch(self, keys: list[DiffKey], base: Weights) -> None:
-        diffs = [self._diffs[key] for key in keys]
-        blobs = [b"".join([*diff.assembly.prefix, diff.trailer]) for diff in diffs]
-
-        def apply_diffs() -> CachedWeights:
-            for diff, blob in zip(diffs, blobs, strict=True):
-                _check_diff_hash(diff, blob)
-            weights = apply_encoded_updates(base, blobs)
-            entry = verify_weights(weights, b"", base, diffs[-1].weights_hash or b"")
-            return CachedWeights(entry.weights)
-
-        def finish_batch(result: CachedWeights | ParallaxError) -> None:
-            for key in keys:
-                self._diffs.pop(key, None)
-            self._finish_diff(keys[-1], result)
-
-        self._is_decoding = True
-        self._context.host.run_compute(apply_diffs, finish_batch)
-
-    def _name_diff(self, author: int, diff_id: int, parent: Record, record: Record) -> IncomingDiff:
-        diff = self._get_diff(author, diff_id, parent.weights_hash)
-        diff.weights_hash, diff.size = record.weights_hash, record.diff_size
-        diff.diff_hash = record.visit.diff_hash if record.visit else None
-        diff.updated_at = self._context.get_time()
-        return diff
 
     def _get_diff(self, author: int, diff_id: int, base_hash: bytes) -> IncomingDiff:
         if (author, diff_id) not in self._diffs:
@@ -240,8 +158,6 @@ class DiffInbox:
         reachable = self._context.topology.get_view().reachable
         if diff.author not in reachable or not diff.reachable <= reachable:
             return True
-        if diff.assembly.count is None and not diff.assembly.has_begun:
-            return idle_s > OVERTAKEN_TIMEOUT_S
         if idle_s <= STALL_TIMEOUT_S:
             return False
         transfer_s = self._context.network.estimate_transfer_s(diff.author, diff.size)
@@ -254,7 +170,6 @@ class DiffInbox:
                 weights = self._decode_segment(diff, base)
                 if weights is not None:
                     blob = b"".join([*chunks, diff.trailer])
-                    _check_diff_hash(diff, blob)
                     self._finish_diff(key, verify_weights(weights, blob, base, weights_hash))
             except CorruptDataError as error:
                 self._finish_diff(key, error)
@@ -298,8 +213,3 @@ class DiffInbox:
         else:
             self._cache.add(result)
         self._context.request_poll()
-
-
-def _check_diff_hash(diff: IncomingDiff, blob: bytes) -> None:
-    if diff.diff_hash is not None and compute_hash(blob) != diff.diff_hash:
-        raise CorruptDataError("a diff does not match the hash in its record")

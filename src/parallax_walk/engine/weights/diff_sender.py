@@ -13,7 +13,6 @@ from parallax_walk.engine.messages import DiffChunk, DiffEnd, Propose
 from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import Branch, list_destinations, prune_tree
-from parallax_walk.protocol.records import Record
 
 # After the first, small segments are sent together, because each message costs CPU at every hop.
 MIN_PART_SIZE = 48 << 10
@@ -102,12 +101,6 @@ class UpdatePush:
         network.send_on_tree(tree, None, self.diff.create_chunks(pieces))
 
 
-def get_early_diff_id(record: Record) -> int | None:
-    """An early update's diff has an id that follows from its record."""
-    is_early = record.visit is not None and record.visit.diff_hash is not None
-    return int.from_bytes(record.hash[:7]) if is_early else None
-
-
 def send_proposal(
     context: Context,
     header: Propose,
@@ -126,8 +119,7 @@ def send_proposal(
         network.send_on_tree(diff.tree, replace(header, diff_end=end), [])
         tree = prune_tree(tree, list_destinations(diff.tree))
     if tree:
-        diff_id = get_early_diff_id(header.proposal.chain.tail) or context.create_id()
-        diff = OutgoingDiff(diff_id, result.base_hash, tree)
+        diff = OutgoingDiff(context.create_id(), result.base_hash, tree)
         chunks = diff.create_chunks(network.split_blob(tree, result.diff, is_urgent=False))
         end = DiffEnd(diff.diff_id, diff.chunk_count, b"")
         network.send_on_tree(tree, replace(header, diff_end=end), chunks)

@@ -1,9 +1,12 @@
-"""Weights on disk: snapshots, and short chains of diffs on top of them."""
+"""Weights on disk: snapshots, and chains of diffs on top of them."""
 
 import math
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from typing import NamedTuple
 
+from parallax_walk.adapter.update_batch import apply_encoded_updates
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import HUNG_MESSAGE, SLOW_BYTES_PER_S, DiskBusyError
@@ -13,7 +16,9 @@ from parallax_walk.protocol.inventory import WeightLabel
 from parallax_walk.storage.layout import get_blob_name, parse_blob_name
 from parallax_walk.storage.store import MissingBlobError
 
+# Weights that are at hand are written as a snapshot after this many diffs.
 MAX_DIFF_CHAIN_LENGTH = 24
+MAX_QUEUED_DIFF_COUNT = 256
 COLLECTION_INTERVAL_S = 2.0
 WRITE_RETRY_INTERVAL_S = 2.0
 # After a failed write that no caller repeats, a file of its size tests the disk at this interval.
@@ -31,6 +36,13 @@ class QueuedWrite(NamedTuple):
     as_snapshot: bool
     overdue_at: float
     label: WeightLabel | None
+
+
+class QueuedDiff(NamedTuple):
+    name: str
+    base_hash: bytes
+    blob: bytes
+    is_linked: bool
 
 
 class WeightFiles:
@@ -51,6 +63,11 @@ class WeightFiles:
         self._unusable: set[bytes] = set()
         self._garbage: list[str] = []
         self._queue: dict[bytes, QueuedWrite] = {}
+        # The staged diffs that await the next write, and those of the running one.
+        self._queued_diffs: dict[bytes, QueuedDiff] = {}
+        self._writing_diffs: dict[bytes, QueuedDiff] = {}
+        # Those that this process has written, each with whether it is known to give its result.
+        self._appended: dict[bytes, bool] = {}
         self._pins_of_write: tuple[bytes | None, ...] = ()
         # The queued weights that a commit waits for. They get every second write.
         self._urgent_hash: bytes | None = None
@@ -90,6 +107,13 @@ class WeightFiles:
     def is_queued(self, weights_hash: bytes) -> bool:
         return weights_hash in self._queue
 
+    def is_appending(self, weights_hash: bytes) -> bool:
+        return weights_hash in self._queued_diffs or weights_hash in self._writing_diffs
+
+    def has_diff(self, weights_hash: bytes) -> bool:
+        """Return whether this process has appended the diff, with or without its base."""
+        return weights_hash in self._appended
+
     def has_snapshot(self, weights_hash: bytes) -> bool:
         return weights_hash in self and self._bases[weights_hash] is None
 
@@ -101,7 +125,18 @@ class WeightFiles:
         """Include the versions whose files have only recently failed to be read."""
         min_time = self._context.get_time() - UNREADABLE_TIMEOUT_S
         lost = {item for item, since in self._unreadable_since.items() if since < min_time}
-        return [item for item in self._bases if item in self or self._has_lineage(item, lost)]
+        rooted = self._list_rooted(lost)
+        return [item for item in self._bases if item in rooted]
+
+    def append_diff(
+        self, weights_hash: bytes, base_hash: bytes, blob: bytes, is_linked: bool
+    ) -> None:
+        """Queue a diff. With `is_linked`, its result is verified as soon as its base is."""
+        if self._can_queue() and len(self._queued_diffs) < MAX_QUEUED_DIFF_COUNT:
+            name = self._get_name(weights_hash, base_hash, self.get_label(weights_hash))
+            self._queued_diffs[weights_hash] = QueuedDiff(name, base_hash, blob, is_linked)
+            # The diffs of one poll share a write.
+            self._host.clock.call_later(0, self._write_diffs)
 
     def save(self, entry: CachedWeights, as_snapshot: bool = False) -> None:
         """Queue `entry` for writing, unless it is stored and verified. Callers repeat the call."""
@@ -124,18 +159,21 @@ class WeightFiles:
             not as_snapshot or self.has_snapshot(weights_hash)
         )
         context, now = self._context, self._context.get_time()
-        is_backing_off = now - self._failed_at < WRITE_RETRY_INTERVAL_S or context.disk.is_hung
-        if not is_stored and not is_backing_off and weights_hash not in self._queue:
+        if not is_stored and self._can_queue() and weights_hash not in self._queue:
             overdue_at = now + MAX_QUEUE_WAIT_S + context.snapshot_size / SLOW_BYTES_PER_S
             label = self.get_label(weights_hash)
             self._queue[weights_hash] = QueuedWrite(entry, as_snapshot, overdue_at, label)
             self._write_next()
 
+    def _can_queue(self) -> bool:
+        is_backing_off = self._context.get_time() - self._failed_at < WRITE_RETRY_INTERVAL_S
+        return not (is_backing_off or self._context.disk.is_hung)
+
     def load(
         self, weights_hash: bytes, callback: Callable[[CachedWeights | ParallaxError], None]
     ) -> None:
         """Read and verify stored weights. If a file fails, they no longer count as stored."""
-        lineage = self._get_lineage(weights_hash)[::-1]
+        lineage = self.get_lineage(weights_hash)[::-1]
         names = [self._names[item] for item in lineage]
         # The index of the file that is being read or decoded.
         index = 0
@@ -149,10 +187,16 @@ class WeightFiles:
 
         def decode_blobs(blobs: list[bytes]) -> CachedWeights:
             nonlocal index
-            base = None
-            for index in range(len(blobs)):
-                entry = decode_and_verify(blobs[index], base, lineage[index])
-                base = entry.weights
+            index = 0
+            entry = decode_and_verify(blobs[0], None, lineage[0])
+            if len(blobs) > MAX_DIFF_CHAIN_LENGTH + 1:
+                # Summing is faster, but does not tell which file is damaged.
+                with suppress(CorruptDataError):
+                    result = apply_encoded_updates(entry.weights, blobs[1:])
+                    if weights := result.match_hash(weights_hash):
+                        return CachedWeights(weights)
+            for index in range(1, len(blobs)):
+                entry = decode_and_verify(blobs[index], entry.weights, lineage[index])
             return entry
 
         def finish_read(result: list[bytes] | ParallaxError) -> None:
@@ -164,6 +208,7 @@ class WeightFiles:
         def finish_load(result: CachedWeights | ParallaxError) -> None:
             if not isinstance(result, ParallaxError):
                 self._verified.update(item for item in lineage if item in self)
+                self._extend_verified()
             else:
                 self._record_read_failure(lineage[index], names[index], result)
             callback(result)
@@ -187,6 +232,13 @@ class WeightFiles:
         name = self._get_name(weights_hash, None, None)
         self._context.disk.run_read(lambda: self._host.disk.store.read_blob(name), callback)
 
+    def read_blobs(
+        self, hashes: Iterable[bytes], callback: Callable[[list[bytes] | ParallaxError], None]
+    ) -> None:
+        """Read the files of `hashes`, which are in `get_bases`, without decoding them."""
+        names, store = [self._names[item] for item in hashes], self._host.disk.store
+        self._context.disk.run_read(lambda: [store.read_blob(name) for name in names], callback)
+
     def collect_garbage(self, get_pinned_hashes: Callable[[], Iterable[bytes]]) -> None:
         """Delete the files that no pinned version depends on."""
         now = self._context.get_time()
@@ -198,10 +250,13 @@ class WeightFiles:
                 del self._duplicates[name]
                 self._garbage.append(name)
         needed: set[bytes] = set()
-        unreadable = [item for item in self._bases if item not in self and self._get_lineage(item)]
+        rooted = self._list_rooted(set()) if self._unreadable_since else ()
+        unreadable = [item for item in self._bases if item not in self and item in rooted]
+        appending = self._writing_diffs | self._queued_diffs
         for item in {
             *get_pinned_hashes(),
             *self._pins_of_write,
+            *(diff.base_hash for diff in appending.values()),
             *unreadable[:MAX_UNREADABLE_COUNT],
             *(base for _, base in self._duplicates.values()),
         }:
@@ -285,7 +340,8 @@ class WeightFiles:
         if not self._garbage:
             return
         # The file that is being written may have the name of one whose deletion failed.
-        busy_prefixes = tuple(item.hex() for item in self._pins_of_write[:1] if item)
+        writing = (*self._pins_of_write[:1], *self._writing_diffs)
+        busy_prefixes = tuple(item.hex() for item in writing if item)
         garbage = [name for name in dict.fromkeys(self._garbage) if not self._is_indexed(name)]
         self._garbage = [name for name in garbage if name.startswith(busy_prefixes)]
         names = [name for name in garbage if name not in self._garbage]
@@ -315,7 +371,7 @@ class WeightFiles:
             or base_hash is None
             or base_hash not in self._verified
             or weights_hash in self._bases
-            or len(self._get_lineage(base_hash)) > MAX_DIFF_CHAIN_LENGTH
+            or len(self.get_lineage(base_hash)) > MAX_DIFF_CHAIN_LENGTH
         ):
             base_hash = diff = None
         self._pins_of_write = (weights_hash, base_hash)
@@ -341,11 +397,9 @@ class WeightFiles:
                 self._unreadable_since.pop(weights_hash, None)
                 if self._unusable or (base_hash is not None and base_hash not in self):
                     self._update_unusable()
+                self._extend_verified()
             else:
-                self._context.log_event(events.StorageFailed(cause=str(result)))
-                self._write_error, self._failed_at = str(result), self._context.get_time()
-                # The write may have failed after its rename.
-                self._garbage.append(name)
+                self._record_write_failure([name], result)
                 self._queue.clear()
             self._write_next()
             self._context.request_poll()
@@ -357,12 +411,64 @@ class WeightFiles:
         else:
             self._host.run_compute(entry.get_snapshot, write_blob)
 
-    def _get_lineage(self, weights_hash: bytes) -> list[bytes]:
+    def _write_diffs(self) -> None:
+        """Write all queued diffs as one segment. Those that come meanwhile form the next."""
+        if self._writing_diffs or not self._queued_diffs:
+            return
+        self._delete_garbage()
+        self._writing_diffs, self._queued_diffs = diffs, _ = self._queued_diffs, {}
+        blobs = {diff.name: diff.blob for diff in diffs.values()}
+        self._last_write_size = size = sum(map(len, blobs.values()))
+
+        def finish_write(result: ParallaxError | None) -> None:
+            self._writing_diffs = {}
+            if result is None:
+                self._write_error = None
+                for weights_hash, diff in diffs.items():
+                    self._add_appended_diff(weights_hash, diff)
+                if self._unusable or not all(diff.base_hash in self for diff in diffs.values()):
+                    self._update_unusable()
+                self._extend_verified()
+            else:
+                self._record_write_failure(blobs, result)
+                self._queued_diffs.clear()
+            self._write_diffs()
+            self._context.request_poll()
+
+        store = self._host.disk.store
+        self._context.disk.run_write(lambda: store.write_blobs(blobs), finish_write, size)
+
+    def _add_appended_diff(self, weights_hash: bytes, diff: QueuedDiff) -> None:
+        if weights_hash in self._unusable and self._names[weights_hash] != diff.name:
+            self._remove_from_index(weights_hash)
+        self._add_to_index(diff.name, weights_hash, diff.base_hash)
+        if self._names[weights_hash] == diff.name:
+            self._appended[weights_hash] = diff.is_linked
+            self._unreadable_since.pop(weights_hash, None)
+
+    def _extend_verified(self) -> None:
+        """Verify the results of the linked diffs whose bases are verified."""
+        children = defaultdict(list)
+        for item in self._appended.keys() - self._verified - self._unusable:
+            if self._appended[item]:
+                children[self._bases[item]].append(item)
+        hashes = [item for item in children if item in self._verified]
+        for item in hashes:
+            hashes += children.pop(item, ())
+        self._verified.update(filter(None, hashes))
+
+    def _record_write_failure(self, names: Iterable[str], error: ParallaxError) -> None:
+        self._context.log_event(events.StorageFailed(cause=str(error)))
+        self._write_error, self._failed_at = str(error), self._context.get_time()
+        # The write may have failed after its rename.
+        self._garbage += names
+
+    def get_lineage(self, weights_hash: bytes) -> list[bytes]:
         """Return `weights_hash` and its bases, ending with a snapshot. Empty if one is missing."""
         lineage: list[bytes] = []
         item: bytes | None = weights_hash
         while item is not None:
-            if item not in self._bases or item in lineage:
+            if item not in self._bases or len(lineage) > len(self._bases):
                 return []
             lineage.append(item)
             item = self._bases[item]
@@ -381,12 +487,17 @@ class WeightFiles:
         names = self._host.disk.store.list_blobs()
         remaining = {name: parsed for name in names if (parsed := parse_blob_name(name))}
         hashes = [weights_hash for weights_hash, _ in remaining.values()]
+        # Snapshots come first, then the diffs that lead back to one, and then the others.
+        children = defaultdict(list)
+        for name, (_, base) in remaining.items():
+            children[base].append(name)
+        level = children.pop(None, [])
         while remaining:
-            usable = [
-                name for name, (_, base) in remaining.items() if base is None or base in self._bases
-            ]
-            for name in reversed(usable or list(remaining)):
+            level = level or list(remaining)
+            results = [remaining[name][0] for name in level]
+            for name in reversed(level):
                 self._add_to_index(name, *remaining.pop(name))
+            level = [name for item in results for name in children.pop(item, ())]
         # In the order of writing.
         self._bases = {item: self._bases[item] for item in hashes}
         garbage, self._garbage = self._garbage, []
@@ -406,6 +517,7 @@ class WeightFiles:
         del self._bases[weights_hash]
         self._garbage.append(self._names.pop(weights_hash))
         self._verified.discard(weights_hash)
+        self._appended.pop(weights_hash, None)
         self._unusable.discard(weights_hash)
         self._unreadable_since.pop(weights_hash, None)
 
@@ -413,12 +525,17 @@ class WeightFiles:
         parsed = parse_blob_name(name)
         return parsed is not None and self._names.get(parsed[0]) == name
 
-    def _has_lineage(self, weights_hash: bytes, excluded: set[bytes]) -> bool:
-        """Return whether the files of `weights_hash` are all present, and none is `excluded`."""
-        lineage = self._get_lineage(weights_hash)
-        return bool(lineage) and excluded.isdisjoint(lineage)
+    def _list_rooted(self, excluded: set[bytes]) -> set[bytes]:
+        """Return the weights whose files are all present, and not among `excluded`."""
+        children = defaultdict(list)
+        for item, base in self._bases.items():
+            if item not in excluded:
+                children[base].append(item)
+        hashes = children.pop(None, [])
+        for item in hashes:
+            hashes += children.pop(item, ())
+        return set(hashes)
 
     def _update_unusable(self) -> None:
-        unreadable = set(self._unreadable_since)
-        self._unusable = {item for item in self._bases if not self._has_lineage(item, unreadable)}
+        self._unusable = self._bases.keys() - self._list_rooted(set(self._unreadable_since))
         self._verified -= self._unusable

@@ -1,39 +1,28 @@
-"""Keeping up with the token's weights, as an acceptor or as an upcoming site."""
+"""Without lookahead: keeping up with the token's weights, as an acceptor or as an upcoming site."""
 
 import math
 
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.recipients import has_log
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.weights.cache import CachedWeights, WeightCache
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.fetcher import Fetcher
 from parallax_walk.engine.weights.files import WeightFiles
-from parallax_walk.engine.weights.recipients import FollowerPolicy
+from parallax_walk.engine.weights.recipients import get_priority
 from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, TOKEN_PRIORITY
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Record
 from parallax_walk.walk.state import WalkState, decode_walk_state, get_data_position
 
 # Beyond this backlog an acceptor skips versions and stores a later one as a snapshot.
 MAX_WRITE_BACKLOG = 4
 # Time for a trainer to sample and tokenize notes, draw noise and warm up.
 PREPARATION_LEAD_MS = 3000
-# A site that gets no diffs asks for newer weights if the reply has not begun within this time.
-TARGET_TIMEOUT_S = 1.5
-# A site at the limit of its rate gets some diffs only, and does not return to following for those.
-WITHOUT_DIFFS_DURATION_S = 5.0
-# A spare acceptor fetches weights and votes once no proposal has come for this long, or for two
-# intervals between updates, because the commits may be waiting for it after all.
-SPARE_TIMEOUT_S = 1.0
 # A staged version waits until this long after the last news that the visit is near.
 VERSION_DEFERRAL_S = 2.0
 # In a smaller network, a version would not spread if the sites on the route deferred it.
 MIN_SITES_PER_ROUTE_SITE = 4
-
-
-def get_save_purpose(record: Record) -> str:
-    return f"save {record.slot}"
 
 
 class Follower:
@@ -52,12 +41,10 @@ class Follower:
         self._fetcher = fetcher
         # The newest record that was pushed to this site with this site on its route.
         self._upcoming_hash = b""
-        self._distance = self._priority = 0
+        self._distance = 0
         # The newest records whose route was examined, and whose weights the trainer was given.
         self._examined_hash = self._preloaded_hash = b""
-        self._without_diffs_until = self._defers_versions_until = self._spare_until = -math.inf
-        # The record whose weights a site that gets no diffs is fetching, and since when.
-        self._target: tuple[Record, float] | None = None
+        self._defers_versions_until = -math.inf
 
     @property
     def defers_versions(self) -> bool:
@@ -74,85 +61,41 @@ class Follower:
 
     def observe_proposal(self, message: Propose, latest: Chain) -> None:
         context, chain = self._context, message.proposal.chain
-        self._record_token(chain.tail)
-        if message.is_repeat or not chain.uncommitted_count:
-            return
-        policy = FollowerPolicy(context, chain)
-        is_spare = policy.is_spare_acceptor(context.site)
-        timeout_s = max(SPARE_TIMEOUT_S, 2 * chain.tail.typical_interval_ms / 1000)
-        self._spare_until = context.get_time() + timeout_s if is_spare else -math.inf
-        if (is_spare or not self._cache.is_acceptor) and not policy.can_follow(context.site):
-            self._without_diffs_until = context.get_time() + WITHOUT_DIFFS_DURATION_S
-        if chain.tail.hash == latest.tail.hash:
+        is_new = chain.uncommitted_count and chain.tail.hash == latest.tail.hash
+        if is_new and not message.is_repeat and not has_log(context, chain):
             state = decode_walk_state(chain.entries[-1].walk_state)
             if context.site in state.route:
                 self._upcoming_hash = chain.tail.hash
                 self._distance = state.route.index(context.site)
-                start_index = policy.get_start_index(context.site)
-                self._priority = policy.get_fetch_priority(self._distance - start_index)
                 self._prepare_visit(state)
 
     def follow_chain(self, chain: Chain, is_caught_up: bool) -> None:
         tail, site = chain.tail, self._context.site
         self._fetcher.observe_versions(tail.staged.weights_hash, tail.published.weights_hash)
+        self._cache.is_acceptor = is_acceptor = site in dict(chain.get_voters())
+        if has_log(self._context, chain):
+            return
         if tail.hash not in (self._examined_hash, self._upcoming_hash):
             self._examined_hash = tail.hash
             self._prepare_early(chain)
-        self._record_token(tail)
-        is_holder = tail.next_holder == self._context.holder
-        priorities = [TOKEN_PRIORITY] if is_holder else []
+        priorities = [TOKEN_PRIORITY] if tail.next_holder == self._context.holder else []
         if tail.hash == self._upcoming_hash:
-            priorities.append(self._priority)
-        is_acceptor = any(voter.site == site for voter in chain.get_voters())
-        is_acceptor = is_acceptor and self._context.get_time() >= self._spare_until
-        self._cache.is_acceptor = is_acceptor
-        if priorities and not is_acceptor and self._context.get_time() < self._without_diffs_until:
-            self._fetch_without_diffs(chain, is_holder, min(priorities))
-            return
+            priorities.append(get_priority(self._distance))
         if is_acceptor and is_caught_up:
             priorities.append(ACCEPTOR_PRIORITY)
             self._store_weights(chain)
         if not priorities:
             return
-        entry = self._require_tail("token", chain, min(priorities))
+        entry = self.require_tail("token", chain, min(priorities))
         is_next = tail.hash == self._upcoming_hash and self._distance == 1
-        is_next = is_next and not self._context.has_early_visit
         if is_next and entry is not None and tail.hash != self._preloaded_hash:
             self._preloaded_hash, self._inbox.preloaded_hash = tail.hash, entry.weights_hash
             self._context.host.trainer.preload_weights(entry.weights)
-
-    def _record_token(self, record: Record) -> None:
-        hashes = self._inbox.received_hashes
-        if record.next_holder == self._context.holder and record.weights_hash not in hashes:
-            hashes.append(record.weights_hash)
-
-    def _fetch_without_diffs(self, chain: Chain, is_holder: bool, priority: int) -> None:
-        """Fetch one recent record's weights to train on, and as the holder those of the tail."""
-        context, tail, now = self._context, chain.tail, self._context.get_time()
-        target, chosen_at = self._target or (tail, -math.inf)
-        is_receiving = self._fetcher.is_receiving([target.weights_hash])
-        if is_holder and not is_receiving:
-            self._require_tail(get_save_purpose(tail), chain, priority)
-        elif not context.has_early_visit:
-            max_age = 4 * context.manifest.training.get_lookahead_depth(tail.update_count)
-            if target.weights_hash in self._cache:
-                # No visit starts on a record from before an election, which may have discarded it.
-                age = tail.step - target.step + self._distance
-                is_usable = target.epoch == tail.epoch and age <= max_age
-            else:
-                is_usable = is_receiving or now - chosen_at < TARGET_TIMEOUT_S
-            if not is_usable:
-                self._target = target, _ = tail, now
-            sources = [get_acceptor_sites(chain), get_recent_holder_sites(chain)]
-            self._fetcher.require("token", target.weights_hash, lambda: sources, priority)
 
     def _prepare_early(self, chain: Chain) -> None:
         """Commits reach the whole route, so a site hears of its visit before it needs weights."""
         state = decode_walk_state(chain.entries[-1].walk_state)
         max_distance = math.ceil(PREPARATION_LEAD_MS / max(1, chain.tail.typical_visit_ms))
-        max_distance *= (
-            self._context.manifest.training.get_lookahead_depth(chain.tail.update_count) + 1
-        )
         site = self._context.site
         if site in state.route[: max_distance + 1] and site != state.route[0]:
             self._prepare_visit(state)
@@ -165,7 +108,7 @@ class Follower:
             position = get_data_position(state, context.site)
             context.host.trainer.prepare_visit(context.manifest, position)
 
-    def _require_tail(self, purpose: str, chain: Chain, priority: int) -> CachedWeights | None:
+    def require_tail(self, purpose: str, chain: Chain, priority: int) -> CachedWeights | None:
         def find_sources() -> list[list[int]]:
             acceptors, holders = get_acceptor_sites(chain), get_recent_holder_sites(chain)
             tail, inbox, fetcher = chain.tail, self._inbox, self._fetcher
@@ -204,7 +147,7 @@ class Follower:
                 if is_required or not is_superseded:
                     unstored.append((record.weights_hash, is_required))
             elif is_term_end and (is_superseded or unstored):
-                self._require_tail("term", chain.get_prefix(index + 1), ACCEPTOR_PRIORITY)
+                self.require_tail("term", chain.get_prefix(index + 1), ACCEPTOR_PRIORITY)
         for weights_hash, is_required in reversed(unstored):
             entry = cache.get(weights_hash)
             if entry is not None and (is_required or files.queue_length < MAX_WRITE_BACKLOG):

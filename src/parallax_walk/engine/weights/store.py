@@ -8,7 +8,7 @@ from parallax_walk.engine.weights.cache import CachedWeights, WeightCache
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.fetcher import Fetcher, SourceFinder
 from parallax_walk.engine.weights.files import WeightFiles
-from parallax_walk.engine.weights.follower import Follower, get_save_purpose
+from parallax_walk.engine.weights.follower import Follower
 from parallax_walk.engine.weights.server import WeightServer
 from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.engine.weights.update_check import UpdateCheck
@@ -24,7 +24,7 @@ class WeightStore:
 
     def __init__(self, context: Context) -> None:
         self._cache = cache = WeightCache(context)
-        self._files = files = WeightFiles(context)
+        self.files = files = WeightFiles(context)
         self._inbox = inbox = DiffInbox(context, cache)
         self._fetcher = fetcher = Fetcher(context, cache, files, inbox)
         self._server = WeightServer(context, cache, files, inbox, fetcher)
@@ -41,15 +41,15 @@ class WeightStore:
 
     @property
     def storage_error(self) -> str | None:
-        return self._files.storage_error
+        return self.files.storage_error
 
     @property
     def is_disk_slow(self) -> bool:
-        return self._files.is_disk_slow
+        return self.files.is_disk_slow
 
     def set_label_source(self, get_label: Callable[[bytes], WeightLabel]) -> None:
         """Store every new file with the label that `get_label` returns for its hash."""
-        self._files.get_label = get_label
+        self.files.get_label = get_label
 
     def get(self, weights_hash: bytes) -> CachedWeights | None:
         """Return the weights if they are in memory."""
@@ -58,9 +58,9 @@ class WeightStore:
     def add(self, entry: CachedWeights) -> None:
         self._cache.add(entry)
 
-    def add_own_diff(self, parent: Record, record: Record, blob: bytes) -> None:
-        """Apply the diff of this site's `record` once the weights of `parent` are here."""
-        self._inbox.add_own_diff(parent, record, blob)
+    def add_diff(self, parent: Record, record: Record, blob: bytes) -> None:
+        """Apply the diff of `record` once the weights of `parent` are in memory."""
+        self._inbox.add_diff(parent, record, blob)
 
     def require(
         self, purpose: str, weights_hash: bytes, find_sources: SourceFinder, priority: int
@@ -68,38 +68,42 @@ class WeightStore:
         """Return the weights if they are in memory, and otherwise load or fetch them."""
         return self._fetcher.require(purpose, weights_hash, find_sources, priority)
 
+    def require_tail(self, purpose: str, chain: Chain, priority: int) -> CachedWeights | None:
+        """Like `require`, for the weights of the newest record of `chain`."""
+        return self._follower.require_tail(purpose, chain, priority)
+
     def require_received(self, record: Record, chain: Chain) -> None:
         """Obtain the weights of `record`, an ancestor of the tail of `chain`, for its save."""
         if not self.is_stored(record.weights_hash):
             sources = [get_acceptor_sites(chain), [record.author], get_recent_holder_sites(chain)]
-            purpose = get_save_purpose(record)
+            purpose = f"save {record.slot}"
             self.require(purpose, record.weights_hash, lambda: sources, ACCEPTOR_PRIORITY)
 
     def load(
         self, weights_hash: bytes, callback: Callable[[CachedWeights | ParallaxError], None]
     ) -> None:
         """Read weights for which `has_file` is true, without keeping them in memory."""
-        self._files.load(weights_hash, callback)
+        self.files.load(weights_hash, callback)
 
     def has_version(self, weights_hash: bytes) -> bool:
         """Return whether the weights are in a snapshot, or in memory and waiting for the disk."""
-        return self._files.has_snapshot(weights_hash) or self._files.is_queued(weights_hash)
+        return self.files.has_snapshot(weights_hash) or self.files.is_queued(weights_hash)
 
     def load_version(
         self, weights_hash: bytes, callback: Callable[[CachedWeights | ParallaxError], None]
     ) -> None:
         """Like `load`, for weights for which `has_version` is true."""
-        files = self._files
+        files = self.files
         (files.load_queued if files.is_queued(weights_hash) else files.load)(weights_hash, callback)
 
     def store(self, weights_hash: bytes) -> None:
         """Write the weights to the disk if they are in memory."""
         if entry := self._cache.get(weights_hash):
-            self._files.save(entry)
+            self.files.save(entry)
 
     def store_snapshot(self, purpose: str, weights_hash: bytes, find_sources: SourceFinder) -> bool:
         """Return whether a verified snapshot is on disk, and otherwise fetch and write it."""
-        files = self._files
+        files = self.files
         if files.has_snapshot(weights_hash) and files.is_verified(weights_hash):
             self._cache.discard_if_unused(weights_hash)
             return True
@@ -116,7 +120,7 @@ class WeightStore:
         return self._fetcher.is_transferring(purpose)
 
     def is_queued(self, weights_hash: bytes) -> bool:
-        return self._files.is_queued(weights_hash)
+        return self.files.is_queued(weights_hash)
 
     def should_defer_version(self, purpose: str) -> bool:
         """Return whether a download for `purpose` should start after this site's visit."""
@@ -124,19 +128,19 @@ class WeightStore:
 
     def is_stored(self, weights_hash: bytes) -> bool:
         """Return whether this process has written the weights durably, or read them back."""
-        return self._files.is_verified(weights_hash)
+        return self.files.is_verified(weights_hash)
 
     def has_file(self, weights_hash: bytes) -> bool:
-        return weights_hash in self._files
+        return weights_hash in self.files
 
     def has_snapshot(self, weights_hash: bytes) -> bool:
-        return self._files.has_snapshot(weights_hash)
+        return self.files.has_snapshot(weights_hash)
 
     def get_file_bases(self) -> Mapping[bytes, bytes | None]:
-        return self._files.get_bases()
+        return self.files.get_bases()
 
     def list_file_hashes(self) -> list[bytes]:
-        return self._files.list_hashes()
+        return self.files.list_hashes()
 
     def is_expecting(self, weights_hash: bytes) -> bool:
         """Return whether the pushed diff of these weights is on its way and has not stalled."""
@@ -153,7 +157,6 @@ class WeightStore:
     def expect_diff(self, origin: int, message: Propose) -> None:
         """Name the diff that `message` ends. Also an outdated record's diff may be needed."""
         self._follower.expect_diff(origin, message)
-        self._inbox.expect_early_diffs(message.proposal.chain)
 
     def observe_proposal(self, message: Propose, latest: Chain) -> None:
         """Get ready for a visit if this site is on the route of a valid proposal."""
@@ -174,4 +177,4 @@ class WeightStore:
 
     def collect_garbage(self, get_pinned_hashes: Callable[[], Iterable[bytes]]) -> None:
         """Delete the files that no pinned weights depend on."""
-        self._files.collect_garbage(get_pinned_hashes)
+        self.files.collect_garbage(get_pinned_hashes)

@@ -13,6 +13,7 @@ from parallax_walk.engine.messages import UpdateRefusal
 from parallax_walk.engine.weights.cache import WeightCache
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.records import Kind, Record
+from parallax_walk.protocol.saves import get_diff_hash
 from parallax_walk.training.update_limit import (
     compute_norm_limit,
     describe_excess,
@@ -28,7 +29,7 @@ class UpdateCheck:
     def __init__(self, context: Context, cache: WeightCache) -> None:
         self._context = context
         self._cache = cache
-        # These two have hashes of records.
+        # These two have hashes of records. A staged diff is refused by its own, in any record.
         self._checked_hashes: set[bytes] = set()
         self._refused_hashes: deque[bytes] = deque(maxlen=MAX_REFUSAL_COUNT)
         # The hash of each refused record of this site, and the acceptor that refused it.
@@ -38,21 +39,37 @@ class UpdateCheck:
         context.network.subscribe(UpdateRefusal, self._receive_refusal)
 
     def has_refused_update(self, chain: Chain) -> bool:
-        return any(entry.record.hash in self._refused_hashes for entry in chain.entries[1:])
+        return any(self._is_refused(entry.record) for entry in chain.entries[1:])
 
     def check_proposal(self, proposal: Proposal) -> None:
         """Check the uncommitted updates whose weights are in memory, and set `blocked_hashes`.
 
         A record that an election had to adopt may be committed, so refusing it would end the walk.
         """
-        records = [entry.record for entry in proposal.chain.entries]
-        if self._cache.is_acceptor:
+        records = [entry.record for entry in proposal.chain.get_linked_prefix().entries]
+        if self._cache.is_acceptor and any(x.visit and not x.visit.diff_hash for x in records[1:]):
             self._check_updates(records)
         self.blocked_hashes = set()
-        for record in records[1:]:
-            is_refused = record.hash in self._refused_hashes and record.ballot == proposal.ballot
+        for record in records[1:] if self._refused_hashes else ():
+            is_refused = self._is_refused(record) and record.ballot == proposal.ballot
             if is_refused or self.blocked_hashes:
                 self.blocked_hashes.add(record.weights_hash)
+
+    def check_norm(self, record: Record, norm: float) -> None:
+        """Check the update of `record`, whose staged diff has `norm`."""
+        if not norm <= (limit := self._compute_limit(record)) and not self._is_refused(record):
+            self._refuse_updates([record], norm / limit)
+
+    def refuse_record(self, record: Record, cause: str) -> None:
+        if record.hash not in self._refused_hashes:
+            self._refused_hashes.append(record.hash)
+            author = self._context.get_site_id(record.author)
+            self._context.log_event(
+                events.DiffRejected(f"record {record.slot} of {author}: {cause}")
+            )
+
+    def _is_refused(self, record: Record) -> bool:
+        return record.hash in self._refused_hashes or get_diff_hash(record) in self._refused_hashes
 
     def _check_updates(self, records: list[Record]) -> None:
         """A fetch can skip weights. The next ones are then held to the sum of the limits."""
@@ -90,7 +107,7 @@ class UpdateCheck:
 
     def _refuse_updates(self, updates: list[Record], ratio: float) -> None:
         context, first = self._context, updates[0]
-        self._refused_hashes.append(first.hash)
+        self._refused_hashes.append(get_diff_hash(first) or first.hash)
         authors = ", ".join(context.get_site_id(record.author) for record in updates)
         cause = f"slot {first.slot} from {authors}: {describe_excess(ratio)}"
         context.log_event(events.DiffRejected(cause=cause))

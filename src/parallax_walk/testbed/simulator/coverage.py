@@ -4,8 +4,8 @@ from collections.abc import Mapping
 from typing import Any
 
 from parallax_walk.config.model import LookaheadDepth
-from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.protocol.records import Kind
+from parallax_walk.protocol.saves import get_diff_hash
 from parallax_walk.testbed.simulator.simulation import Simulation
 
 
@@ -13,7 +13,8 @@ class Coverage:
     def __init__(self, simulation: Simulation) -> None:
         self._simulation = simulation
         self.lookahead_depths: set[LookaheadDepth] = set()
-        self.has_update_without_diffs = False
+        # Whether a site whose link cannot carry every diff has proposed an update.
+        self.has_slow_link_update = False
         simulation.listeners.append(self._record_proposal)
 
     def _record_proposal(
@@ -25,5 +26,6 @@ class Coverage:
         context, chain = engine.context, engine.replica.latest.chain
         if chain.tail.kind is Kind.UPDATE:
             self.lookahead_depths.add(context.manifest.training.lookahead_depth)
-            if not (self.has_update_without_diffs or engine.replica.is_acceptor_site):
-                self.has_update_without_diffs = not FollowerPolicy(context, chain).can_follow(site)
+            diff_ms = 1000 * chain.tail.diff_size / context.network.get_path_rate(site)
+            if get_diff_hash(chain.tail) and diff_ms > chain.tail.typical_interval_ms > 0:
+                self.has_slow_link_update = True

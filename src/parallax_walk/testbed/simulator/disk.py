@@ -157,6 +157,10 @@ class SimulatedDisk:
             self.unsynced_blob_names.add(name)
         self.blobs[name] = data
 
+    def write_blobs(self, blobs: Mapping[str, bytes]) -> None:
+        for name, data in blobs.items():
+            self.write_blob(name, data)
+
     def read_blob(self, name: str) -> bytes:
         if name not in self.blobs:
             raise MissingBlobError(f"blob {name} does not exist")

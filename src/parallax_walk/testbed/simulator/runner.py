@@ -49,7 +49,7 @@ class SimulationResult(msgspec.Struct, frozen=True):
     # Whether a manifest of at least `LARGE_MANIFEST_SIZE` was installed during the run.
     has_large_manifest: bool
     # Whether a site whose link is too slow for the diffs proposed an update.
-    has_update_without_diffs: bool
+    has_slow_link_update: bool
     simulated_s: float
     cpu_s: float
 
@@ -93,7 +93,7 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         lookahead_depths=sorted(map(str, coverage.lookahead_depths)),
         has_large_manifest=schedule.manifest_size >= LARGE_MANIFEST_SIZE
         and simulation.event_counts["manifest_installed"] > 0,
-        has_update_without_diffs=coverage.has_update_without_diffs,
+        has_slow_link_update=coverage.has_slow_link_update,
         simulated_s=simulation.loop.now,
         cpu_s=time.process_time() - started_at,
     )
@@ -129,7 +129,7 @@ def summarize_results(results: Iterable[SimulationResult]) -> dict[str, Any]:
             paused_schedules=int(bool(result.pause_causes)),
             exempt_schedules=int(result.is_exempt),
             large_manifest_schedules=int(result.has_large_manifest),
-            slow_link_schedules=int(result.has_update_without_diffs),
+            slow_link_schedules=int(result.has_slow_link_update),
             updates=result.update_count,
             regenerations=result.regeneration_count,
             replacements=result.replacement_count,

@@ -1,0 +1,299 @@
+"""Extending the weights on disk by staged diffs, without applying them.
+
+A diff is appended once a record names it and the linear hashes agree. The log then needs real
+weights only to start, after a missed record, for a change without a linear name, and for the
+checkpoints that keep it short. See journal/diff-log.md.
+"""
+
+import math
+from collections.abc import Callable, Iterable
+
+from parallax_walk.adapter.linear_hash import is_linear_hash
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.diff_pool import DiffPool
+from parallax_walk.engine.log.diff_summary import DiffSummary
+from parallax_walk.engine.log.recipients import has_log, is_spare_acceptor, list_log_sites
+from parallax_walk.engine.replica_view import ReplicaView
+from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.errors import ParallaxError
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
+from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.forks import is_on_line
+from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
+from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.saves import get_diff_hash
+
+# A checkpoint is due once the diffs after the last one are this many times its size.
+CHECKPOINT_SIZE_RATIO = 8
+MIN_CHECKPOINT_INTERVAL, MAX_CHECKPOINT_INTERVAL = 24, 256
+# A site that is further behind the newest record fetches weights instead of diffs.
+MAX_LAG_COUNT = 4 * MAX_UNCOMMITTED_COUNT
+MAX_CHAIN_LENGTH = 4 * MAX_LAG_COUNT
+# Below both, MAX_CHAIN_LENGTH diffs and a halving of the grid cannot take a weight beyond int32.
+MAX_DELTA, MAX_MAGNITUDE = 2**17, 2**28
+# The wait for a late record, and for a source to start sending weights.
+RECORD_TIMEOUT_S, TARGET_TIMEOUT_S = 0.2, 1.5
+# A spare acceptor follows once nothing has been committed for this long, or for two intervals
+# between updates, because the commits may be waiting for it after all.
+SPARE_TIMEOUT_S = 1.0
+FETCH_PURPOSE = "log"
+
+DiffsCallback = Callable[[list[tuple[bytes, bytes]] | ParallaxError], None]
+
+
+class DiffLog:
+    def __init__(
+        self, context: Context, replica: ReplicaView, weights: WeightStore, pool: DiffPool
+    ) -> None:
+        self._context = context
+        self._replica = replica
+        self._weights = weights
+        self._files = weights.files
+        self._pool = pool
+        # By hash, oldest first: the recent records, and those whose diffs are still to be appended.
+        self._records: dict[bytes, Record] = {}
+        self._unlogged: dict[bytes, Record] = {}
+        # The base and the diff's hash of recent weights.
+        self._links: dict[bytes, tuple[bytes, bytes]] = {}
+        # The weights that only an applied diff can verify.
+        self._unlinked_hashes: set[bytes] = set()
+        self._observed_chain: Chain | None = None
+        self._committed_at = self._connected_at = context.get_time()
+        # The committed record whose weights are being obtained, and since when.
+        self._target: tuple[Chain, float] | None = None
+        self._appended_hash = b""
+        self._chain_length = self._magnitude_bound = 0
+        self.is_following = False
+        replica.add_commit_listener(self._record_commits)
+
+    @property
+    def is_checkpoint_due(self) -> bool:
+        return self._chain_length > self._get_checkpoint_interval() and not self._files.queue_length
+
+    def store_checkpoint(self, entry: CachedWeights) -> None:
+        """Write committed weights as a snapshot, which releases the diffs before them."""
+        self._magnitude_bound = entry.weights.magnitude_bound
+        self._files.save(entry, as_snapshot=True)
+
+    def list_pinned_hashes(self) -> list[bytes]:
+        if not self.is_following:
+            return []
+        return [
+            self._appended_hash,
+            *([self._target[0].anchor.weights_hash] if self._target else ()),
+        ]
+
+    def read_diffs(self, base_hash: bytes, weights_hash: bytes, callback: DiffsCallback) -> bool:
+        """Pass the hash of each result and its diff to `callback`, oldest first, or return False.
+
+        The callback may run before this returns. Diffs from the disk can be damaged.
+        """
+        hashes: list[bytes] = []
+        blobs: list[bytes] = []
+        item = weights_hash
+        while item != base_hash and (link := self._links.get(item)):
+            if (diff := self._pool.get_diff(link[1])) is None or len(hashes) > len(self._links):
+                break
+            hashes.insert(0, item)
+            blobs.insert(0, diff.blob)
+            item = link[0]
+
+        def finish_read(result: list[bytes] | ParallaxError) -> None:
+            if isinstance(result, ParallaxError):
+                callback(result)
+            else:
+                callback(list(zip(older + hashes, result + blobs, strict=True)))
+
+        lineage = [item] if item == base_hash else self._files.get_lineage(item)
+        if base_hash not in lineage:
+            return False
+        if older := lineage[: lineage.index(base_hash)][::-1]:
+            self._files.read_blobs(older, finish_read)
+        else:
+            finish_read([])
+        return True
+
+    def observe_chain(self, chain: Chain) -> None:
+        """Call this for every valid proposal. One that is committed on arrival is needed too."""
+        self._observe_records(entry.record for entry in chain.entries)
+
+    def require_diff(self, record: Record) -> None:
+        """Store the diff of a record that this site received. Callers repeat the call."""
+        if not self.is_following:
+            self._append_diff(record)
+
+    def poll(self) -> None:
+        chain = self._replica.latest.chain
+        self.is_following = self._should_follow(chain)
+        if self.is_following:
+            self._follow_chain(chain)
+        else:
+            self._target = self._observed_chain = None
+            self._chain_length, self._pool.is_log_current = 0, False
+            self._unlogged.clear()
+        self._pool.poll()
+
+    def find_missing_author(self) -> int | None:
+        """Return the author of the first uncommitted record that has not arrived, or its diff."""
+        chain = self._replica.latest.chain
+        prefix = chain.get_linked_prefix()
+        for record in (entry.record for entry in prefix.entries[1:]):
+            if record.hash in self._unlogged and not self._files.is_verified(record.weights_hash):
+                is_missing = self._pool.get_diff(get_diff_hash(record) or b"") is None
+                return record.author if is_missing else None
+        holder = prefix.tail.next_holder
+        return holder.site if holder and chain.has_gap else None
+
+    def _should_follow(self, chain: Chain) -> bool:
+        context, site = self._context, self._context.site
+        if not (
+            self._replica.is_caught_up and site in list_log_sites(chain) and has_log(context, chain)
+        ):
+            return False
+        timeout_s = max(SPARE_TIMEOUT_S, 2 * chain.tail.typical_interval_ms / 1000)
+        is_stalled = context.get_time() - self._committed_at > timeout_s
+        return is_stalled or not is_spare_acceptor(context, chain, site)
+
+    def _record_commits(self, records: list[Record]) -> None:
+        self._committed_at = self._context.get_time()
+        if self.is_following:
+            self._observe_records(records)
+
+    def _observe_records(self, records: Iterable[Record]) -> None:
+        for record in records:
+            self._records[record.hash] = record
+            if self.is_following and get_diff_hash(record) and not self._is_logged(record):
+                self._unlogged[record.hash] = record
+        max_count = 2 * MAX_LAG_COUNT if self.is_following else MAX_UNCOMMITTED_COUNT
+        for known in (self._records, self._unlogged, self._links):
+            while len(known) > max_count:
+                del known[next(iter(known))]
+
+    def _is_logged(self, record: Record) -> bool:
+        """A file from an earlier process counts, because a load verifies it."""
+        return record.weights_hash in self._files or self._files.has_diff(record.weights_hash)
+
+    def _follow_chain(self, chain: Chain) -> None:
+        if chain is not self._observed_chain:
+            self._observed_chain = chain
+            self.observe_chain(chain)
+        anchor, tail = chain.anchor, chain.tail
+        has_anchor = self._files.is_verified(anchor.weights_hash)
+        min_slot = anchor.slot if has_anchor else tail.slot - MAX_LAG_COUNT
+        for record in list(self._unlogged.values()):
+            is_needed = record.slot > min_slot and (
+                is_on_line(record, tail) or any(record == item.record for item in chain.entries)
+            )
+            if not is_needed or self._append_diff(record):
+                del self._unlogged[record.hash]
+        if not self._unlogged and self._files.is_verified(tail.weights_hash):
+            self._unlinked_hashes.clear()
+        self._chain_length = (
+            len(self._files.get_lineage(self._appended_hash)) - chain.uncommitted_count
+        )
+        self._require_weights(chain)
+
+    def _append_diff(self, record: Record) -> bool:
+        """Return whether the diff of `record` needs nothing more."""
+        files, weights_hash, diff_hash = self._files, record.weights_hash, get_diff_hash(record)
+        assert diff_hash is not None
+        if self._is_logged(record):
+            return True
+        parent = self._records.get(record.parent_hash)
+        if parent is None or files.is_appending(weights_hash):
+            return False
+        diff = self._pool.require_diff(diff_hash, record, lambda: self._list_sources(record))
+        if diff is None or weights_hash in self._unlinked_hashes:
+            return False
+        self._pool.mark_logged(diff_hash)
+        check, summary = self._weights.update_check, diff.summary
+        if not isinstance(summary, DiffSummary):
+            check.refuse_record(record, str(summary))
+            return True
+        name = summary.name_result(parent)
+        if name not in (None, weights_hash) and is_linear_hash(weights_hash):
+            check.refuse_record(record, "the update does not lead to the hash in its record")
+            return True
+        if self.is_following:
+            check.check_norm(record, summary.norm)
+        self._links[weights_hash] = parent.weights_hash, diff_hash
+        is_in_range = summary.delta_bound <= MAX_DELTA and self._magnitude_bound <= MAX_MAGNITUDE
+        is_linked = name == weights_hash and is_in_range
+        if is_linked or not self.is_following:
+            if self._chain_length < MAX_CHAIN_LENGTH:
+                files.append_diff(weights_hash, parent.weights_hash, diff.blob, is_linked)
+                self._appended_hash = weights_hash
+        else:
+            self._unlinked_hashes.add(weights_hash)
+            self._weights.add_diff(parent, record, diff.blob)
+        return False
+
+    def _list_sources(self, record: Record) -> list[int]:
+        """An author's uplink may be slow, and is the only one that a receiver is next to."""
+        network, chain = self._context.network, self._replica.latest.chain
+        sites = {*list_log_sites(chain), *dict(record.acceptors)}
+        acceptors = sorted(
+            sites, key=lambda site: (network.get_cost_s(site, record.diff_size), site)
+        )
+        return [*acceptors, record.author] if self.is_following else [record.author, *acceptors]
+
+    def _require_weights(self, chain: Chain) -> None:
+        """Obtain real weights where diffs alone do not lead from this disk to the newest record."""
+        files, now, anchor = self._files, self._context.get_time(), chain.anchor
+        entries = chain.get_linked_prefix().entries
+        # No descendant can stand in for the last record of a term.
+        stop = next((i for i, e in enumerate(entries) if i and e.record.closes_term), len(entries))
+        if not files.is_verified(entries[: stop + 1][-1].record.weights_hash):
+            entries = entries[: stop + 1]
+        missing: list[Record] = []
+        record: Record | None = entries[-1].record
+        while record is not None and record.weights_hash not in files:
+            missing.append(record)
+            record = self._records.get(record.parent_hash) if len(missing) < MAX_LAG_COUNT else None
+        if record is not None:
+            self._connected_at = now
+        self._pool.is_log_current = record is not None and len(missing) <= MAX_UNCOMMITTED_COUNT
+        if record is not None and not files.is_verified(record.weights_hash):
+            self._weights.require(FETCH_PURPOSE, record.weights_hash, list, ACCEPTOR_PRIORITY)
+        elif record is None:
+            if now - self._connected_at > RECORD_TIMEOUT_S:
+                self._store_committed_weights()
+        elif missing and self._needs_weights(missing[-1]):
+            if missing[-1].slot <= anchor.slot:
+                self._store_committed_weights()
+            else:
+                self._store_weights(chain.get_prefix(missing[-1].slot - anchor.slot + 1))
+        elif self._chain_length > 2 * self._get_checkpoint_interval() and not files.queue_length:
+            self._store_committed_weights()
+        else:
+            self._target = None
+
+    def _needs_weights(self, record: Record) -> bool:
+        diff_hash = get_diff_hash(record)
+        is_unlinked = record.weights_hash in self._unlinked_hashes
+        return diff_hash is None or is_unlinked or self._pool.has_failed(diff_hash)
+
+    def _store_weights(self, chain: Chain) -> None:
+        if self._weights.require_tail(FETCH_PURPOSE, chain, ACCEPTOR_PRIORITY):
+            self._weights.store(chain.tail.weights_hash)
+
+    def _store_committed_weights(self) -> None:
+        """Keep to one record while its weights are on their way, since the anchor moves on."""
+        weights, now = self._weights, self._context.get_time()
+        target, chosen_at = self._target or (self._replica.committed, now)
+        weights_hash = target.anchor.weights_hash
+        if weights.is_queued(weights_hash):
+            return
+        is_stored = weights.has_snapshot(weights_hash) and weights.is_stored(weights_hash)
+        is_awaited = weights.is_transferring(FETCH_PURPOSE) or weights.get(weights_hash)
+        if is_stored or not (is_awaited or now - chosen_at < TARGET_TIMEOUT_S):
+            target, chosen_at = self._replica.committed, now
+        self._target = target, chosen_at
+        if entry := weights.require_tail(FETCH_PURPOSE, target, ACCEPTOR_PRIORITY):
+            self.store_checkpoint(entry)
+
+    def _get_checkpoint_interval(self) -> int:
+        diff_size = self._replica.anchor.diff_size or math.inf
+        count = int(CHECKPOINT_SIZE_RATIO * self._context.snapshot_size / diff_size)
+        return max(MIN_CHECKPOINT_INTERVAL, min(count, MAX_CHECKPOINT_INTERVAL))

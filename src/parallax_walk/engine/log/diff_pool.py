@@ -1,0 +1,227 @@
+"""The staged diffs in a site's memory: receiving, checking, fetching and serving them."""
+
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+from functools import partial
+
+from parallax_walk.engine import events
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.diff_summary import DiffSummary, summarize_diff
+from parallax_walk.engine.log.messages import DiffMissing, DiffReceipt, DiffRequest, StagedChunk
+from parallax_walk.engine.weights.assembly import Assembly
+from parallax_walk.engine.weights.files import WeightFiles
+from parallax_walk.errors import ParallaxError
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
+from parallax_walk.protocol.records import Record, compute_hash
+
+# Each of the two groups of diffs may take this much memory, plus that of two sets of weights.
+MEMORY_BUDGET_BYTES = 64 << 20
+# A diff waits for the token, and once it is in the log, for the acceptors that lag behind.
+WAITING_TIMEOUT_S, LOGGED_TIMEOUT_S = 300.0, 10.0
+MAX_ASSEMBLY_COUNT, MAX_REQUEST_COUNT = 256, 64
+ASSEMBLY_TIMEOUT_S, EXPIRY_INTERVAL_S = 30.0, 1.0
+# A named diff is fetched if no diff has come for the first time, or this one not for the second.
+QUIET_TIMEOUT_S, OVERTAKEN_TIMEOUT_S = 0.15, 1.0
+REQUEST_TIMEOUT_S, RETRY_INTERVAL_S = 0.5, 1.0
+
+
+@dataclass(slots=True)
+class PooledDiff:
+    blob: bytes
+    added_at: float
+    # None while the check runs.
+    summary: DiffSummary | ParallaxError | None = None
+
+
+@dataclass(slots=True)
+class _Incoming:
+    updated_at: float
+    assembly: Assembly = field(default_factory=Assembly)
+
+
+@dataclass(slots=True)
+class _Fetch:
+    # The start of the wait for the author's copy, or for the reply of `source`.
+    started_at: float
+    required_at: float
+    source: int | None = None
+    asked_sites: set[int] = field(default_factory=set)
+    # Whether every source has been asked once.
+    has_failed: bool = False
+
+
+class DiffPool:
+    """Nothing here is a promise: a diff that is evicted or lost in a restart is fetched again."""
+
+    def __init__(self, context: Context, files: WeightFiles) -> None:
+        self._context = context
+        self._files = files
+        # By hash and oldest first: the diffs that no record has named yet, and the others.
+        self._waiting: dict[bytes, PooledDiff] = {}
+        self._logged: dict[bytes, PooledDiff] = {}
+        self._incoming: dict[tuple[int, bytes], _Incoming] = {}
+        self._fetches: dict[bytes, _Fetch] = {}
+        # When a chunk last came from each site, and from any.
+        self._chunk_times: dict[int, float] = {}
+        self._chunk_time = self._expired_at = float("-inf")
+        self.is_log_current = False
+        context.network.subscribe(StagedChunk, self._receive_chunk)
+        context.network.subscribe(DiffRequest, self._receive_request)
+        context.network.subscribe(DiffMissing, self._receive_missing)
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._fetches)
+
+    def get_diff(self, diff_hash: bytes) -> PooledDiff | None:
+        return self._logged.get(diff_hash) or self._waiting.get(diff_hash)
+
+    def add_diff(self, diff_hash: bytes, blob: bytes, receipt_site: int | None = None) -> None:
+        """Check `blob`, which has `diff_hash`, and then send a receipt to `receipt_site`."""
+        context, known = self._context, self.get_diff(diff_hash)
+        diff = known or PooledDiff(blob, context.get_time())
+
+        def finish_check(summary: DiffSummary | ParallaxError) -> None:
+            diff.summary = summary
+            if receipt_site is not None:
+                context.network.send(receipt_site, DiffReceipt(diff_hash, self.is_log_current))
+            if self._fetches.pop(diff_hash, None):
+                context.request_poll()
+
+        if diff.summary is not None:
+            finish_check(diff.summary)
+            return
+        if known is None:
+            self._waiting[diff_hash] = diff
+            self._evict_diffs(self._waiting, WAITING_TIMEOUT_S)
+        count = context.manifest.model.parameter_count
+        context.host.run_compute(partial(summarize_diff, blob, count), finish_check)
+
+    def mark_logged(self, diff_hash: bytes) -> None:
+        if diff := self._waiting.pop(diff_hash, None):
+            diff.added_at, self._logged[diff_hash] = self._context.get_time(), diff
+            self._evict_diffs(self._logged, LOGGED_TIMEOUT_S)
+
+    def require_diff(
+        self, diff_hash: bytes, record: Record, list_sources: Callable[[], Iterable[int]]
+    ) -> PooledDiff | None:
+        """Return the checked diff of `record`, or work toward that. Callers repeat the call."""
+        diff, now = self.get_diff(diff_hash), self._context.get_time()
+        if diff is not None and diff.summary is not None:
+            return diff
+        fetch = self._fetches.get(diff_hash) or self._fetches.setdefault(
+            diff_hash, _Fetch(now, now)
+        )
+        fetch.required_at = now
+        if diff is None and self._is_overdue(fetch, diff_hash, record):
+            self._send_request(fetch, DiffRequest(diff_hash, record.weights_hash), list_sources)
+        return None
+
+    def has_failed(self, diff_hash: bytes) -> bool:
+        """Return whether no source of `require_diff` has delivered the diff."""
+        return diff_hash in self._fetches and self._fetches[diff_hash].has_failed
+
+    def send_diff(
+        self, diff_hash: bytes, blob: bytes, priorities: Mapping[int, int], needs_receipt: bool
+    ) -> None:
+        network = self._context.network
+        if len(priorities) > 1:
+            tree = network.plan_shared_multicast(priorities, len(blob), ())
+        else:
+            tree = network.plan_multicast(priorities, len(blob))
+        pieces = network.split_blob(tree, blob, is_urgent=False)
+        chunks = [
+            StagedChunk(diff_hash, index, len(pieces), needs_receipt, piece)
+            for index, piece in enumerate(pieces)
+        ]
+        network.send_on_tree(tree, None, chunks)
+
+    def poll(self) -> None:
+        now = self._context.get_time()
+        if now - self._expired_at < EXPIRY_INTERVAL_S:
+            return
+        self._expired_at = now
+        self._evict_diffs(self._waiting, WAITING_TIMEOUT_S)
+        self._evict_diffs(self._logged, LOGGED_TIMEOUT_S)
+        fetches, incoming = self._fetches.items(), self._incoming.items()
+        self._fetches = {k: x for k, x in fetches if now - x.required_at < 2 * RETRY_INTERVAL_S}
+        self._incoming = {k: x for k, x in incoming if now - x.updated_at < ASSEMBLY_TIMEOUT_S}
+
+    def _evict_diffs(self, diffs: dict[bytes, PooledDiff], timeout_s: float) -> None:
+        min_time = self._context.get_time() - timeout_s
+        excess = sum(len(diff.blob) for diff in diffs.values()) - MEMORY_BUDGET_BYTES
+        excess -= 4 * self._context.manifest.model.parameter_count
+        for diff_hash, diff in list(diffs.items()):
+            if excess <= 0 and diff.added_at > min_time:
+                break
+            excess -= len(diffs.pop(diff_hash).blob)
+
+    def _is_overdue(self, fetch: _Fetch, diff_hash: bytes, record: Record) -> bool:
+        context, now, source = self._context, self._context.get_time(), fetch.source
+        reachable = context.topology.get_view().reachable
+        if source is not None:
+            progress_at = max(fetch.started_at, self._chunk_times.get(source, fetch.started_at))
+            transfer_s = context.network.estimate_transfer_s(source, record.diff_size)
+            return source not in reachable or now - progress_at > REQUEST_TIMEOUT_S + 3 * transfer_s
+        if fetch.asked_sites or fetch.has_failed:
+            return now >= fetch.started_at
+        incoming = self._incoming.get((record.author, diff_hash))
+        progress_at = max(fetch.started_at, incoming.updated_at if incoming else fetch.started_at)
+        # The author's copy may be queued behind other diffs.
+        progress_at = max(progress_at, min(self._chunk_time, progress_at + OVERTAKEN_TIMEOUT_S))
+        transfer_s = record.diff_size / context.network.slowest_bytes_per_s
+        return now - progress_at > QUIET_TIMEOUT_S + 2 * transfer_s * (record.author in reachable)
+
+    def _send_request(
+        self, fetch: _Fetch, request: DiffRequest, list_sources: Callable[[], Iterable[int]]
+    ) -> None:
+        context, fetch.source = self._context, None
+        if sum(item.source is not None for item in self._fetches.values()) >= MAX_REQUEST_COUNT:
+            return
+        candidates = context.topology.get_view().reachable - fetch.asked_sites - {context.site}
+        fetch.source = next((site for site in list_sources() if site in candidates), None)
+        fetch.started_at = context.get_time()
+        if fetch.source is None:
+            fetch.asked_sites.clear()
+            fetch.has_failed, fetch.started_at = True, fetch.started_at + RETRY_INTERVAL_S
+        else:
+            fetch.asked_sites.add(fetch.source)
+            context.network.send(fetch.source, request)
+
+    def _receive_chunk(self, origin: int, chunk: StagedChunk) -> None:
+        self._chunk_times[origin] = self._chunk_time = now = self._context.get_time()
+        key = origin, chunk.diff_hash
+        incoming = self._incoming.get(key) or self._incoming.setdefault(key, _Incoming(now))
+        if len(self._incoming) > MAX_ASSEMBLY_COUNT:
+            del self._incoming[next(iter(self._incoming))]
+        incoming.updated_at, incoming.assembly.count = now, chunk.count
+        incoming.assembly.add_chunk(chunk.index, chunk.data)
+        if not incoming.assembly.is_complete:
+            return
+        self._incoming.pop(key, None)
+        blob = b"".join(incoming.assembly.prefix)
+        if compute_hash(blob) == chunk.diff_hash:
+            self.add_diff(chunk.diff_hash, blob, origin if chunk.needs_receipt else None)
+        else:
+            self._context.log_event(events.DiffRejected(cause="a diff does not match its hash"))
+            self._receive_missing(origin, DiffMissing(chunk.diff_hash))
+
+    def _receive_request(self, origin: int, request: DiffRequest) -> None:
+        def send_reply(blobs: list[bytes] | ParallaxError) -> None:
+            if isinstance(blobs, ParallaxError) or compute_hash(blobs[0]) != request.diff_hash:
+                self._context.network.send(origin, DiffMissing(request.diff_hash))
+            else:
+                self.send_diff(request.diff_hash, blobs[0], {origin: ACCEPTOR_PRIORITY}, False)
+
+        if diff := self.get_diff(request.diff_hash):
+            send_reply([diff.blob])
+        elif self._files.get_bases().get(request.weights_hash):
+            self._files.read_blobs([request.weights_hash], send_reply)
+        else:
+            self._context.network.send(origin, DiffMissing(request.diff_hash))
+
+    def _receive_missing(self, origin: int, message: DiffMissing) -> None:
+        fetch = self._fetches.get(message.diff_hash)
+        if fetch is not None and fetch.source == origin:
+            fetch.source = None
+            self._context.request_poll()

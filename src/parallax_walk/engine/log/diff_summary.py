@@ -1,0 +1,38 @@
+"""What an acceptor needs to know about a diff in order to vote for it without the weights."""
+
+from typing import NamedTuple
+
+from parallax_walk.adapter.linear_hash import add_hashes, hash_deltas, refine_hash
+from parallax_walk.adapter.update import get_delta_bound, scale_deltas
+from parallax_walk.adapter.update_codec import decode_deltas
+from parallax_walk.errors import CorruptDataError
+from parallax_walk.protocol.records import Record
+from parallax_walk.training.update_limit import measure_norm
+
+
+class DiffSummary(NamedTuple):
+    # The linear hash of the change.
+    deltas_hash: bytes
+    grid_step: float
+    parameter_count: int
+    norm: float
+    # At least the largest change of one weight, in grid steps.
+    delta_bound: int
+
+    def name_result(self, parent: Record) -> bytes | None:
+        """Return the linear hash of the result, or None if that takes the weights of `parent`."""
+        version_hash, linear_hash = parent.version_hashes or (None, b"")
+        name = linear_hash if version_hash == parent.weights_hash else parent.weights_hash
+        refined = refine_hash(name, self.grid_step, self.parameter_count)
+        return refined and add_hashes(refined, self.deltas_hash)
+
+
+def summarize_diff(diff: bytes, parameter_count: int) -> DiffSummary:
+    """Decode `diff`, or raise CorruptDataError. It is CPU-bound."""
+    update = decode_deltas(diff, parameter_count)
+    if update is None:
+        raise CorruptDataError("a staged diff is no encoded update")
+    deltas = scale_deltas(update.deltas, update.delta_scale)
+    deltas_hash = hash_deltas(deltas, update.block_indices, update.grid_step, parameter_count)
+    norm, bound = measure_norm(update), get_delta_bound(update)
+    return DiffSummary(deltas_hash, update.grid_step, parameter_count, norm, bound)

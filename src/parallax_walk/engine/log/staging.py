@@ -1,0 +1,88 @@
+"""Sending a finished visit's diff to the acceptors, before the token reaches its author."""
+
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.diff_pool import DiffPool
+from parallax_walk.engine.log.messages import DiffReceipt
+from parallax_walk.engine.log.recipients import is_spare_acceptor, list_log_sites
+from parallax_walk.engine.replica_view import ReplicaView
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
+from parallax_walk.protocol.records import Holder, get_quorum_size
+
+RESEND_TIMEOUT_S, MAX_BACKOFF_EXPONENT = 1.0, 5
+
+
+class DiffStager:
+    """Stages one diff at a time. That is a hint for the author's turn, and no safety rule."""
+
+    def __init__(self, context: Context, replica: ReplicaView, pool: DiffPool) -> None:
+        self._context = context
+        self._replica = replica
+        self._pool = pool
+        self._diff_hash = b""
+        # The processes that were sent the diff, and those that have checked it.
+        self._recipients: set[Holder] = set()
+        self._receipts: set[Holder] = set()
+        self._sent_at, self._resend_count = 0.0, 0
+        # The sites whose receipts for the newest diff showed that their logs are up to date.
+        self.current_sites: set[int] = set()
+        context.network.subscribe(DiffReceipt, self._receive_receipt)
+
+    def require_staged(self, diff_hash: bytes, diff: bytes) -> bool:
+        """Return whether a quorum of acceptors has checked `diff`. Callers repeat the call."""
+        context, chain = self._context, self._replica.latest.chain
+        if diff_hash != self._diff_hash:
+            self._diff_hash, self._resend_count = diff_hash, 0
+            self._recipients, self._receipts, self.current_sites = set(), set(), set()
+        is_staged = self._has_quorum()
+        if not is_staged and self._recipients and self._is_overdue(len(diff)):
+            self._recipients, self._resend_count = set(self._receipts), self._resend_count + 1
+        reachable = context.topology.get_view().reachable
+        recipients = [
+            holder
+            for holder in map(
+                context.topology.get_holder, sorted(list_log_sites(chain) & reachable)
+            )
+            if holder not in self._recipients and not is_spare_acceptor(context, chain, holder.site)
+        ]
+        if recipients:
+            self._recipients.update(recipients)
+            self._sent_at = context.get_time()
+            priorities = {site: ACCEPTOR_PRIORITY for site, _ in recipients if site != context.site}
+            self._pool.send_diff(diff_hash, diff, priorities, needs_receipt=True)
+            self._pool.add_diff(
+                diff_hash, diff, context.site if context.holder in recipients else None
+            )
+        return is_staged
+
+    def send_to_receiver(self, diff_hash: bytes, diff: bytes, receiver: Holder) -> None:
+        """Send the copy that the receiver stores for its save, and any that an acceptor lacks."""
+        self.require_staged(diff_hash, diff)
+        if self._pool.get_diff(diff_hash) is None:
+            self._pool.add_diff(diff_hash, diff)
+        self._pool.mark_logged(diff_hash)
+        if receiver not in self._recipients and receiver != self._context.holder:
+            self._pool.send_diff(diff_hash, diff, {receiver.site: ACCEPTOR_PRIORITY}, False)
+
+    def _has_quorum(self) -> bool:
+        committee, topology = (
+            self._replica.latest.chain.tail.child_acceptors,
+            self._context.topology,
+        )
+        sites = {holder.site for holder in self._receipts if topology.is_running(holder)}
+        return sum(site in sites for site, _ in committee) >= get_quorum_size(len(committee))
+
+    def _is_overdue(self, size: int) -> bool:
+        context = self._context
+        timeout_s = RESEND_TIMEOUT_S + 3 * context.network.estimate_transfer_s(context.site, size)
+        timeout_s *= 2 ** min(self._resend_count, MAX_BACKOFF_EXPONENT)
+        return context.get_time() - self._sent_at > timeout_s
+
+    def _receive_receipt(self, origin: int, receipt: DiffReceipt) -> None:
+        topology = self._context.topology
+        if receipt.diff_hash == self._diff_hash and origin in topology.advertisements:
+            had_quorum = self._has_quorum()
+            self._receipts.add(topology.get_holder(origin))
+            if receipt.is_current:
+                self.current_sites.add(origin)
+            if self._has_quorum() != had_quorum:
+                self._context.request_poll()
