@@ -6,6 +6,7 @@ import msgspec
 
 from parallax_walk.config.manifest import ManifestIdentifier
 from parallax_walk.engine.checkpoints.messages import CheckpointMessage
+from parallax_walk.engine.log.messages import LogMessage
 from parallax_walk.engine.reservations.messages import ReservationMessage
 from parallax_walk.errors import InvalidMessageError, UnknownTagError
 from parallax_walk.overlay.router import Branch
@@ -202,6 +203,7 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | VersionList
     | EvaluationReports
     | ReservationMessage
+    | LogMessage
     | PauseNotice
     | TreeRequest
     | TreeReply

@@ -6,9 +6,9 @@ timeouts and retries.
 """
 
 from parallax_walk.engine import events, timeouts
-from parallax_walk.engine.checkpoints.cached_diffs import DiffLog
 from parallax_walk.engine.checkpoints.distributor import Distributor
 from parallax_walk.engine.checkpoints.start_weights import StartWeights
+from parallax_walk.engine.consensus.acceptor_role import AcceptorRole
 from parallax_walk.engine.consensus.coordinator import Coordinator
 from parallax_walk.engine.consensus.fork_checks import ForkChecks
 from parallax_walk.engine.consensus.holder_role import HolderRole
@@ -31,6 +31,9 @@ from parallax_walk.engine.disk_queue import SLOW_MESSAGE
 from parallax_walk.engine.gossip import Gossip
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.ledger.sync import LedgerSync
+from parallax_walk.engine.log.diff_log import DiffLog
+from parallax_walk.engine.log.diff_pool import DiffPool
+from parallax_walk.engine.log.staging import DiffStager
 from parallax_walk.engine.manifests import ManifestKeeper, load_newest_manifest
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.reservations.client import Reservations
@@ -44,7 +47,7 @@ from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import has_quorum
-from parallax_walk.protocol.inputs import AcceptLatest, ReceiveProposal
+from parallax_walk.protocol.inputs import ReceiveProposal
 
 # A site whose disk is slow stays off the route for at most this long after each token.
 MAX_EXCLUSION_S = 120.0
@@ -68,6 +71,9 @@ class SiteEngine:
         self.context = context = Context(host, site_ids.index(site_id), manifest, self.request_poll)
         self.weights = weights = WeightStore(context)
         self.replica = replica = Replica(context, weights)
+        self.diff_pool = pool = DiffPool(context, weights.files)
+        self.diff_log = log = DiffLog(context, replica, weights, pool)
+        self.stager = stager = DiffStager(context, replica, pool)
         self.neighbors = neighbors = Neighbors()
         self.manifests = ManifestKeeper(context, replica, neighbors, signed_manifest)
         witnessed = create_witnessed_view(replica)
@@ -76,6 +82,7 @@ class SiteEngine:
         self.reads = Reads(context, witnessed, self.publisher, quorum_reads)
         self._calls = calls = MemberCalls(context, replica)
         self._coordinator = Coordinator(context, replica, calls)
+        self._acceptor = AcceptorRole(context, replica, self._coordinator)
         self._weight_keeper = WeightKeeper(context, replica, weights)
         self._surveys = Surveys(context, replica)
         self.notices = notices = Notices(context, replica)
@@ -89,18 +96,15 @@ class SiteEngine:
         self._gossip = Gossip(context, replica, neighbors, link_state, self.manifests)
         self._ledger_sync = LedgerSync(context, witnessed, neighbors, replica.report_fork)
         sender = HandoffSender(context, replica)
-        self._proposer = proposer = Proposer(context, replica, sender)
-        self._watchdog = watchdog = Watchdog(context, replica, weights)
+        self._proposer = proposer = Proposer(context, replica, sender, stager)
+        self._watchdog = watchdog = Watchdog(context, replica, weights, log)
         self._regenerator = Regenerator(
             context, replica, weights, watchdog, proposer, self._surveys, notices
         )
-        self._receiver = receiver = ReceiverRole(context, replica, weights)
-        self.diff_log = DiffLog(replica, weights, context.site)
+        self._receiver = receiver = ReceiverRole(context, replica, weights, log)
         self._start_weights = start_weights = StartWeights(context, replica, weights)
-        self._distributor = Distributor(
-            context, replica, weights, self.diff_log, start_weights.receive_own
-        )
-        self._lookahead = Lookahead(context, replica, start_weights, self.publisher)
+        self._distributor = Distributor(context, replica, weights, log, start_weights.receive_own)
+        self._lookahead = Lookahead(context, replica, start_weights, stager, self.publisher)
         self._holder = HolderRole(
             context,
             replica,
@@ -199,13 +203,13 @@ class SiteEngine:
         self._holder.poll()
         self.weights.follow_chain(self.replica.latest.chain, self.replica.is_caught_up)
         self._prioritize_vote()
+        self.diff_log.poll()
         self._lookahead.poll()
         self._start_weights.poll()
         self._distributor.poll()
         self._receiver.poll()
         self.weights.update_check.check_proposal(self.replica.latest)
-        if self.replica.latest.chain.uncommitted_count:
-            self.replica.apply_input(AcceptLatest())
+        self._acceptor.poll()
         self._regenerator.poll()
         self._proposer.poll()
         self._weight_keeper.poll()
@@ -280,6 +284,8 @@ class SiteEngine:
             or self._replacer.is_candidate
             or self.weights.is_busy
             or self._start_weights.is_busy
+            or self.diff_log.is_following
+            or self.diff_pool.is_busy
             or self.reads.is_busy
             or self.context.suspensions.is_measuring
         )
@@ -338,6 +344,7 @@ class SiteEngine:
     def _get_pinned_hashes(self) -> list[bytes]:
         return [
             *self.replica.get_pinned_hashes(),
+            *self.diff_log.list_pinned_hashes(),
             *self._weight_keeper.list_pinned_hashes(),
             *self._replacer.list_pinned_hashes(),
             *self.publisher.archive.get_pinned_hashes(),
@@ -347,6 +354,7 @@ class SiteEngine:
         replica, proposal = self.replica, message.proposal
         ready = replica.apply_input(ReceiveProposal(origin, proposal, message.is_repeat))
         if not ready.is_chain_refused:
+            self.diff_log.observe_chain(proposal.chain)
             self.weights.expect_diff(origin, message)
             if proposal.rebase(replica.committed) is not None:
                 self.weights.observe_proposal(message, replica.latest.chain)

@@ -45,11 +45,15 @@ def compute_norm_limit(
 
 def check_update(update: Update, limit: float) -> None:
     """Raise MachineFaultError if the norm of `update` exceeds `limit`."""
-    starts = range(0, update.deltas.size, _SLICE_LENGTH)
-    total = sum(_sum_squares(update.deltas[start : start + _SLICE_LENGTH]) for start in starts)
-    norm = math.sqrt(total) * update.grid_step * update.delta_scale
+    norm = measure_norm(update)
     if not norm <= limit:
         raise MachineFaultError(describe_excess(norm / limit))
+
+
+def measure_norm(update: Update) -> float:
+    starts = range(0, update.deltas.size, _SLICE_LENGTH)
+    total = sum(_sum_squares(update.deltas[start : start + _SLICE_LENGTH]) for start in starts)
+    return math.sqrt(total) * update.grid_step * update.delta_scale
 
 
 def describe_excess(ratio: float) -> str:

@@ -5,8 +5,8 @@ from functools import partial
 from typing import NamedTuple
 
 from parallax_walk.engine import events
-from parallax_walk.engine.checkpoints.cached_diffs import DiffLog
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.diff_log import DiffLog
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.weights.cache import CachedWeights, apply_and_verify
 from parallax_walk.engine.weights.store import WeightStore

@@ -3,9 +3,9 @@
 from collections.abc import Mapping
 from functools import partial
 
-from parallax_walk.engine.checkpoints.cached_diffs import DiffLog
 from parallax_walk.engine.checkpoints.messages import DeltaChunk, StartNotice, Timing
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.diff_log import DiffLog
 from parallax_walk.engine.routing.network import LINK_COST_FACTOR
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.weights.store import WeightStore

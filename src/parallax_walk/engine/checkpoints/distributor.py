@@ -8,12 +8,12 @@ from statistics import fmean
 
 from parallax_walk.adapter.codec import encode_weights
 from parallax_walk.adapter.weights import Weights
-from parallax_walk.engine.checkpoints.cached_diffs import DiffLog
 from parallax_walk.engine.checkpoints.cohorts import group_by_base
 from parallax_walk.engine.checkpoints.committed_weights import Checkpoint, CommittedWeights
 from parallax_walk.engine.checkpoints.delivery import Delivery
 from parallax_walk.engine.checkpoints.messages import CheckpointRequest
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.diff_log import DiffLog
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.weights.cache import CachedWeights

@@ -1,14 +1,12 @@
 """Taking the token, keeping it alive during a `Turn`, and then proposing its child or resigning."""
 
-from functools import partial
-
-from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.recipients import has_log
 from parallax_walk.engine.messages import Resign
 from parallax_walk.engine.pacing import Pacer
 from parallax_walk.engine.reservations.client import Reservations
@@ -16,7 +14,7 @@ from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.visits.turn import Handoff, Turn
 from parallax_walk.engine.visits.walk_clock import WalkClock
-from parallax_walk.engine.weights.cache import CachedWeights, UnappliedDiff
+from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol import holder
 from parallax_walk.protocol.candidate import has_quorum
@@ -25,10 +23,7 @@ from parallax_walk.protocol.inputs import DropToken, ProposeChild, TakeToken
 from parallax_walk.protocol.messages import Reject
 from parallax_walk.protocol.records import Kind
 
-# An author applies its own early update only after the proposal has left.
-OWN_DIFF_DELAY_S = 0.002
 MAX_PROMPT_ELECTION_COUNT = 8
-MAX_MISSING_SAVE_COUNT = 1
 # The token waits for a witness round only beyond both of these limits.
 MAX_UNWITNESSED_SLOT_COUNT, MAX_UNWITNESSED_MS = 16, 10_000
 FENCED_MESSAGE = "fenced by a higher ballot"
@@ -58,8 +53,6 @@ class HolderRole:
         self._pacer = Pacer(context, replica)
         self._turn: Turn | None = None
         self._heartbeat_at = self._batch_named_at = 0.0
-        # The weights of saves for which a turn has already timed out.
-        self._overdue_hashes: set[bytes] = set()
         self._writable_at = context.get_time()
         context.network.subscribe(Reject, self._receive_rejection)
 
@@ -91,10 +84,8 @@ class HolderRole:
         turn.delays.record_poll(self._reservations.is_result_waiting)
         turn.enforce_deadline()
         if turn.is_idle:
-            if self._has_orphaned_diff():
-                self._wait_for_orphaned_diff(turn)
-            elif self._can_commit_soon():
-                if not (self._must_catch_up(turn) or self._awaits_witnesses()):
+            if self._can_commit_soon():
+                if not self._awaits_witnesses():
                     turn.choose_work(replica.latest.chain)
             elif self._is_commit_overdue(turn):
                 self._resign(turn, "commits are stalled")
@@ -132,7 +123,9 @@ class HolderRole:
         settings, chain = self._context.manifest.walk, self._replica.latest.chain
         is_idle = self._publisher.is_walk_idle(chain.tail)
         is_activating = chain.tail.protocol_level != chain.anchor.protocol_level
-        max_count = 1 if is_idle or is_activating else max(1, settings.max_slots_in_flight)
+        max_count = max(1, settings.max_slots_in_flight)
+        max_count = holder.MAX_UNCOMMITTED_COUNT if has_log(self._context, chain) else max_count
+        max_count = 1 if is_idle or is_activating else max_count
         voters = filter(self._context.topology.is_present, chain.anchor.child_acceptors)
         return chain.uncommitted_count < max_count and has_quorum(chain.anchor, voters)
 
@@ -145,26 +138,6 @@ class HolderRole:
             and not self._context.is_draining
         )
 
-    def _must_catch_up(self, turn: Turn) -> bool:
-        """Return whether the turn waits for the weights that this site's saves still lack.
-
-        With lookahead, a round can be shorter than one transfer on a slow link.
-        """
-        context, weights = self._context, self._weights
-        saves = self._replica.state.pending_saves.values()
-        hashes = (save.entry.record.weights_hash for save in saves if save.is_committed)
-        missing = {item for item in hashes if not (weights.is_stored(item) or weights.get(item))}
-        if len(missing - self._overdue_hashes) <= MAX_MISSING_SAVE_COUNT or context.is_draining:
-            return False
-        deadline = min(
-            weights.get_progress_time() + weights.get_stall_timeout_s(),
-            turn.received_at + context.manifest.walk.visit_deadline_s,
-        )
-        if context.get_time() < deadline:
-            return True
-        self._overdue_hashes = missing
-        return False
-
     def _is_blocked_by_disk(self, turn: Turn) -> bool:
         """Return whether the token has outlasted a visit on a failed disk, and others can elect."""
         context, anchor = self._context, self._replica.anchor
@@ -174,22 +147,6 @@ class HolderRole:
         durable = context.topology.get_view().durable
         voters = filter(context.topology.is_present, anchor.child_acceptors)
         return has_quorum(anchor, [voter for voter in voters if voter.site in durable])
-
-    def _has_orphaned_diff(self) -> bool:
-        """Return whether the token is ahead of a diff that a stopped author may not have sent."""
-        reachable = self._context.topology.get_view().reachable
-        return any(
-            record.author not in reachable
-            and record.kind is Kind.UPDATE
-            and is_linear_hash(record.weights_hash)
-            and self._weights.get(record.weights_hash) is None
-            for record in (entry.record for entry in self._replica.latest.chain.entries[1:])
-        )
-
-    def _wait_for_orphaned_diff(self, turn: Turn) -> None:
-        progress_at = max(turn.received_at, self._replica.committed_at)
-        if self._context.get_time() - progress_at > timeouts.STOPPED_AUTHOR_TIMEOUT_S:
-            turn.failure = "the diff of a stopped author was not committed"
 
     def _is_commit_overdue(self, turn: Turn) -> bool:
         replica = self._replica
@@ -209,10 +166,6 @@ class HolderRole:
         if isinstance(update, CachedWeights):
             self._weights.add(update)
         self._proposer.propose(ProposeChild(handoff.entry), handoff.route, update)
-        if isinstance(update, UnappliedDiff):
-            record = handoff.entry.record
-            add_diff = partial(self._weights.add_own_diff, turn.parent, record, update.diff)
-            self._context.host.clock.call_later(OWN_DIFF_DELAY_S, add_diff)
 
     def _name_reservation_batch(self, turn: Turn) -> None:
         """Continue `turn` on a child of its parent that differs only in the batch."""

@@ -9,6 +9,7 @@ import msgspec
 from parallax_walk.engine import events
 from parallax_walk.engine.checkpoints.start_weights import StartWeights
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.staging import DiffStager
 from parallax_walk.engine.pacing import KEEPALIVE_INTERVAL_S
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.versions.publisher import Publisher
@@ -35,11 +36,17 @@ class Lookahead:
     """Has at most one early visit, and gives it to at most one turn."""
 
     def __init__(
-        self, context: Context, replica: ReplicaView, weights: StartWeights, publisher: Publisher
+        self,
+        context: Context,
+        replica: ReplicaView,
+        weights: StartWeights,
+        stager: DiffStager,
+        publisher: Publisher,
     ) -> None:
         self._context = context
         self._replica = replica
         self._weights = weights
+        self._stager = stager
         self._publisher = publisher
         self._visit: EarlyVisit | None = None
         # The visit whose record is not known to be committed, and that record.
@@ -177,8 +184,17 @@ class Lookahead:
         )
 
     def _store_result(self, visit: EarlyVisit, result: EarlyUpdate | ParallaxError) -> None:
-        visit.result, visit.ready_at = result, self._context.get_time()
+        visit.result = result
+        if isinstance(result, ParallaxError):
+            visit.ready_at = self._context.get_time()
         self._context.request_poll()
+
+    def _stage_result(self, visit: EarlyVisit) -> None:
+        result = visit.result
+        if not isinstance(result, EarlyUpdate):
+            return
+        if self._stager.require_staged(result.visit.diff_hash or b"", result.diff):
+            visit.ready_at = min(visit.ready_at, self._context.get_time())
 
     def _restore_proposed_visit(self, chain: Chain, schedule: Schedule) -> None:
         """Use a result again if an election has discarded its record, since it is paid for."""
@@ -216,6 +232,7 @@ class Lookahead:
         elif is_expired or tail.step > visit.due_step:
             cause, self._started_at_step = "the token did not arrive", tail.step
         else:
+            self._stage_result(visit)
             return
         self._set_visit(None)
         context.log_event(events.EarlyVisitDropped(step=visit.ancestor.step, cause=cause))

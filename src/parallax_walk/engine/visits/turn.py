@@ -27,6 +27,7 @@ from parallax_walk.engine.visits.update_job import UpdateJob, check_result
 from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import MachineFaultError, ParallaxError, WorkerError
+from parallax_walk.overlay.router import TOKEN_PRIORITY
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Entry, Kind, Visit
 from parallax_walk.training.update import TrainedUpdate
@@ -118,7 +119,7 @@ class Turn:
 
     def choose_work(self, chain: Chain) -> None:
         """Start what is due, while the turn is idle. `chain` ends in the parent."""
-        context, parent = self._context, self.parent
+        context, parent, self._chain = self._context, self.parent, chain
         held_s = context.get_time() - self.received_at
         if context.manifest.serial > parent.manifest_serial:
             self._outcome = Outcome(Kind.MEMBERSHIP)
@@ -219,9 +220,9 @@ class Turn:
         return context.get_time() - started_at > context.manifest.walk.visit_deadline_s + margin_s
 
     def _get_parent_weights(self) -> CachedWeights | None:
-        """Return the weights once the follower has obtained them. Fail if they stop coming."""
+        """Return the weights once they have arrived. Fail if they stop coming."""
         context, parent = self._context, self.parent
-        entry = self._weights.get(parent.weights_hash)
+        entry = self._weights.require_tail("token", self._chain, TOKEN_PRIORITY)
         if entry is None:
             transfer_s = self._weights.get_stall_timeout_s()
             timeout_s = 3 * transfer_s
