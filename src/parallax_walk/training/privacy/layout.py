@@ -34,6 +34,8 @@ class StepPlan(NamedTuple):
     sequence_length: int
     # The mean number of notes that a unit's row should have room for. With 0, a row has one note.
     note_count: float = 0.0
+    # The order at which the budget's filter counts costs.
+    renyi_order: int = 2
 
 
 class UnitSize(NamedTuple):

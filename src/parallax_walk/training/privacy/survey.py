@@ -1,6 +1,7 @@
 """A differentially private histogram of a site's row lengths, from which its shapes follow."""
 
 import contextlib
+import functools
 import math
 from collections.abc import Callable
 from pathlib import Path
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 from parallax_walk.errors import UntrainableNotesError
 from parallax_walk.notes.dataset import NoteDataset
+from parallax_walk.training.privacy.accountant import RenyiFilter
 from parallax_walk.training.privacy.layout import LengthHistogram, StepPlan, UnitSize, list_widths
 from parallax_walk.training.privacy.plan import get_public_count
 from parallax_walk.training.privacy.randomness import sample_gaussian_noise
@@ -20,6 +22,8 @@ from parallax_walk.training.privacy.sampling import UnitSampler
 SURVEY_SUFFIX = ".lengths.json"
 # A survey reads as many units as this many steps, and at most this many unless one step has more.
 _SURVEY_STEP_COUNT, _MAX_SURVEY_SIZE = 8, 2048
+# Fewer units cannot show that most notes give no row.
+_MIN_SURVEY_SIZE = 256
 # A survey is repeated after this many steps, for which the plan reserves budget. Until then, an
 # import or a removal gives all rows the full width.
 _REPEAT_STEP_COUNT = 100
@@ -144,18 +148,27 @@ def _has_too_few_rows(survey: _Survey) -> bool:
     if (histogram := survey.histogram) is None:
         return False
     bin_count = list_widths(survey.sequence_length).index(survey.sequence_length) + 1
-    deviation = histogram.noise_deviation * math.sqrt(bin_count)
-    deviation += (histogram.sample_rate * survey.unit_count) ** -0.5
-    return sum(histogram.first_shares) < 0.5 - 6 * deviation
+    # The second term is the variance of a Poisson sample in which half of the units have a row.
+    variance = bin_count * histogram.noise_deviation**2
+    variance += 0.5 / (histogram.sample_rate * survey.unit_count)
+    return sum(histogram.first_shares) < 0.5 - 6 * math.sqrt(variance)
 
 
+@functools.lru_cache(maxsize=16)
 def plan_survey(plan: StepPlan, unit_count: int, max_rate: float = 1.0) -> tuple[float, float]:
     """Return a sample rate and a noise multiplier that cost about as much as one step."""
-    useful_rate = max(plan.sample_rate, _MAX_SURVEY_SIZE / get_public_count(unit_count))
-    sample_rate = min(max_rate, useful_rate, _SURVEY_STEP_COUNT * plan.sample_rate)
+    public_count, usual_rate = get_public_count(unit_count), _SURVEY_STEP_COUNT * plan.sample_rate
+    useful_rate = max(plan.sample_rate, _MAX_SURVEY_SIZE / public_count)
+    min_rate = _MIN_SURVEY_SIZE / public_count if public_count > _MIN_SURVEY_SIZE else 0.0
+    sample_rate = min(max_rate, useful_rate, max(usual_rate, min_rate))
     divergence = math.expm1(min(100, plan.noise_multiplier**-2))
     noise_multiplier = math.log1p(divergence * (plan.sample_rate / sample_rate) ** 2) ** -0.5
-    # The costs are equal at order 2. Less noise than the step's costs far more at higher orders.
+    # The costs are equal at order 2, which for a step of few units is a tiny part of its charge.
+    if sample_rate > usual_rate:
+        accountant = RenyiFilter(plan.renyi_order, 0.0, 0.0)
+        step_cost = accountant.compute_cost(plan.sample_rate, plan.noise_multiplier)
+        noise_multiplier = accountant.find_noise_multiplier(sample_rate, step_cost)
+    # Less noise than the step's costs far more at higher orders.
     return sample_rate, max(noise_multiplier, plan.noise_multiplier)
 
 

@@ -18,6 +18,7 @@ from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import Visit
 from parallax_walk.training.padding import DEADLINE_GRACE_S, PassTimer
 from parallax_walk.training.privacy import step_size
+from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM
 from parallax_walk.training.privacy.layout import StepPlan
@@ -63,7 +64,10 @@ class VisitPlan(NamedTuple):
 
 def _create_step_plan(settings: TrainingSettings, site: SitePlan) -> StepPlan:
     note_count = site.note_count if settings.privacy.max_notes_per_unit > 1 else 0.0
-    return StepPlan(site.sample_rate, site.noise_multiplier, settings.sequence_length, note_count)
+    order = create_filter(settings.privacy.epsilon, settings.privacy.delta).order
+    return StepPlan(
+        site.sample_rate, site.noise_multiplier, settings.sequence_length, note_count, order
+    )
 
 
 class PrivateTrainer:
