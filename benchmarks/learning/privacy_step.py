@@ -60,8 +60,13 @@ LENGTH_LOG_DEVIATION = 0.6
 
 
 class TextCorpus(Corpus):
-    def __init__(self, texts):
-        self.texts = texts
+    """A unit has `notes_per_unit` consecutive texts, so units share texts."""
+
+    def __init__(self, texts, notes_per_unit=1):
+        self.texts, self.notes_per_unit = texts, notes_per_unit
+
+    def get_note_indices(self, split, unit_index):
+        return [(unit_index + offset) % len(self.texts) for offset in range(self.notes_per_unit)]
 
     def count_notes(self, split):
         return len(self.texts) if split == "training" else 0
@@ -186,11 +191,11 @@ def time_shape(model, steps, batch, block_indices, share):
 
 def compare_steps(model, texts, length, arguments):
     generator, timed_count = random.Random(1), arguments.timed_token_count
-    plan = StepPlan(arguments.batch_size / UNIT_COUNT, NOISE_MULTIPLIER, length)
+    plan = StepPlan(arguments.batch_size / UNIT_COUNT, NOISE_MULTIPLIER, length, note_count=1.0)
     waits = []
     steps = PrivateSteps(
         model,
-        NoteDataset(TextCorpus(texts)),
+        NoteDataset(TextCorpus(texts, arguments.notes_per_unit)),
         LengthSurveys(lambda *_: None),
         lambda deadline: waits.append(max(0, deadline - time.monotonic())),
     )
@@ -251,6 +256,7 @@ def main():
     parser.add_argument("--rank", type=int, default=8)
     parser.add_argument("--batch-size", type=int, default=256)
     parser.add_argument("--sequence-length", type=int, nargs="+", default=[256])
+    parser.add_argument("--notes-per-unit", type=int, default=1)
     parser.add_argument("--sparsity", type=int, default=1, help="update one block in this many")
     parser.add_argument("--peers", nargs="*", default=["peft", "opacus", "opacus_sorted"])
     parser.add_argument("--thread-count", type=int, default=1)

@@ -5,6 +5,8 @@ import contextlib
 import torch
 from torch.nn.attention import SDPBackend, sdpa_kernel
 
+from parallax_walk.model.attention import split_masked_queries
+
 # torch multiplies float32 matrices with MKL, which is half as fast as oneDNN on AMD processors.
 _HAS_ONEDNN = torch.backends.mkldnn.is_available() and hasattr(
     torch.ops.mkldnn, "_linear_pointwise"
@@ -18,7 +20,7 @@ def select_attention(
 ) -> contextlib.AbstractContextManager[None]:
     if tokens.is_cpu and dtype == torch.bfloat16 and tokens.shape[1] <= _MAX_UNFUSED_WIDTH:
         return sdpa_kernel(SDPBackend.MATH)
-    return contextlib.nullcontext()
+    return split_masked_queries()
 
 
 def apply_linear(
