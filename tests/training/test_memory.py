@@ -2,9 +2,10 @@ import pytest
 import torch
 from msgspec.structs import replace
 
+from parallax_walk.model import device_memory
+from parallax_walk.model.cgroups import list_cgroup_free_sizes
 from parallax_walk.training import memory, visit
 from parallax_walk.training.batches import create_batch
-from parallax_walk.training.cgroups import list_cgroup_free_sizes
 from parallax_walk.training.privacy.clipping import RowClipper
 from parallax_walk.training.replay import replay_visit
 from tests.training.test_clipping import create_model
@@ -76,5 +77,5 @@ def test_cgroup_limits_count_without_the_page_cache(
 
 
 def test_free_size_is_within_the_cgroup_limit(monkeypatch):
-    monkeypatch.setattr(memory, "list_cgroup_free_sizes", lambda: [1 << 62, 600])
+    monkeypatch.setattr(device_memory, "list_cgroup_free_sizes", lambda: [1 << 62, 600])
     assert memory.get_free_size(torch.device("cpu")) == 600

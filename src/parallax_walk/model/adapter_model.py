@@ -124,16 +124,10 @@ def select_device(name: str) -> torch.device:
         device = torch.device(name)
     except RuntimeError:
         device = None
-    if device is None or not _is_available(device):
+    if device is None or device.type not in ("cpu", "cuda"):
         raise ConfigurationError(f"worker.device {name!r} is not auto, cpu or cuda:N")
     if device.type == "cuda" and (device.index or 0) >= torch.cuda.device_count():
         raise ConfigurationError(
             f"worker.device is {name}, but torch finds {torch.cuda.device_count()} CUDA devices"
         )
     return device
-
-
-def _is_available(device: torch.device) -> bool:
-    """torch parses the names of many types that its build cannot compute on."""
-    is_available = getattr(getattr(torch, device.type, None), "is_available", None)
-    return device.type == "cuda" or bool(is_available and is_available())

@@ -35,8 +35,8 @@ class LossBackpropagator:
         if self.is_closed_form:
             self.logit_size = 4 * _VOCABULARY_SLICE_LENGTHS[probe_tokens.is_cuda]
 
-    def run_forward(self, tokens: torch.Tensor) -> None:
-        self._run_model(Batch(tokens, tokens, 0), logit_position_count=0)
+    def run_forward(self, batch: Batch) -> None:
+        self._run_model(batch, logit_position_count=0)
 
     def backpropagate_loss(self, batch: Batch) -> torch.Tensor:
         """Return each position's error: 1 less its label's probability, or 0 without a label.

@@ -25,6 +25,9 @@ from parallax_walk.training.rounding import split_slices
 _ROUTED_TIME_MARGIN = 1.25
 # The fixed time of a forward and backward pass, in tokens. By device type.
 _PASS_COSTS = {"cpu": 64, "cuda": 1024}
+# Further notes widen a row only up to this. A row cannot be split to fit the memory, and its mask
+# and attention grow with the square of its width.
+_MAX_PACKED_WIDTH = 4096
 
 
 class PrivateSteps:
@@ -92,7 +95,10 @@ class PrivateSteps:
         plan = plan._replace(sequence_length=self._sequence_length)
         unit_count = self._notes.training_unit_count
         histogram = self._surveys.get_histogram(plan, self._notes, self._sampler)
-        max_width = get_max_shared_length(self._model) - PACKED_PADDING_LENGTH
+        max_width = min(
+            get_max_shared_length(self._model) - PACKED_PADDING_LENGTH,
+            max(self._sequence_length, _MAX_PACKED_WIDTH),
+        )
         max_packed_width = max_width if self._clipper.isolates_notes else 0
         return plan_layout(plan, unit_count, histogram, self._pass_cost, max_packed_width)
 
