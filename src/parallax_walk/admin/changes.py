@@ -23,6 +23,7 @@ from parallax_walk.config.recovery_histories import list_kept_positions, set_his
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry
 from parallax_walk.protocol.versions import Version
+from parallax_walk.training.deadline import compute_default_deadline_s
 from parallax_walk.training.defaults import change_privacy_mode, create_default_training
 
 
@@ -46,7 +47,7 @@ def create_initial_settings(
     training = create_default_training(
         given.privacy.enabled, given.noise_tolerance or noise_tolerance
     )
-    return apply_assignments(Settings(training=training), assignments)
+    return _apply_with_deadline(Settings(), training, assignments)
 
 
 def get_member_index(manifest: Manifest, site_id: str) -> int:
@@ -140,7 +141,7 @@ def set_settings(manifest: Manifest, assignments: Sequence[str]) -> Manifest:
     current = get_settings(manifest)
     is_private = apply_assignments(current, assignments).training.privacy.enabled
     training = change_privacy_mode(manifest.training, is_private)
-    settings = apply_assignments(replace(current, training=training), assignments)
+    settings = _apply_with_deadline(current, training, assignments)
     return replace(manifest, **msgspec.structs.asdict(settings))
 
 
@@ -208,6 +209,17 @@ def list_unweakened_site_ids(parents: Sequence[Manifest], changed: Manifest) -> 
         else:
             excluded |= {item for item in site_ids if not parent.is_privacy_unweakened(item)}
     return tuple(site.site_id for site in changed.sites if site.site_id not in excluded)
+
+
+def _apply_with_deadline(
+    current: Settings, training: TrainingSettings, assignments: Sequence[str]
+) -> Settings:
+    """A `walk.visit_deadline_s` that had its default gets that of the new training settings."""
+    settings = replace(current, training=training)
+    if current.walk.visit_deadline_s == compute_default_deadline_s(current.training):
+        deadline_s = compute_default_deadline_s(apply_assignments(settings, assignments).training)
+        settings = replace(settings, walk=replace(current.walk, visit_deadline_s=deadline_s))
+    return apply_assignments(settings, assignments)
 
 
 def _parse_value(text: str) -> Any:

@@ -336,6 +336,7 @@ def _check_device(config: NodeConfig) -> str:
 
     from parallax_walk.model.adapter_model import select_device
 
+    select_device(config.worker.select_inference_device().device)
     return f"{select_device(config.worker.device)}, torch {torch.__version__}"
 
 

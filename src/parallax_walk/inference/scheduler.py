@@ -40,7 +40,7 @@ class Scheduler:
         self._batches: list[GenerationBatch] = []
         self._virtual_times: dict[int, float] = defaultdict(float)
         self._current_virtual_time = 0.0
-        self._cache = CacheAllocator()
+        self._cache = CacheAllocator(model)
         self._tokenization_excess_s: dict[int, float] = {}
 
     @property

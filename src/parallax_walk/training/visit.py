@@ -59,8 +59,8 @@ def get_logit_size(model: AdapterModel) -> int:
 
 @functools.lru_cache(maxsize=1)
 def _create_memory_fit(model: AdapterModel) -> MemoryFit:
-    def run_forward(tokens: torch.Tensor) -> None:
-        model.module(input_ids=tokens, use_cache=False)
+    def run_forward(batch: Batch) -> None:
+        model.module(**batch.model_inputs)
 
     return MemoryFit(model, run_forward, get_logit_size(model))
 

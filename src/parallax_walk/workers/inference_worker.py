@@ -14,6 +14,7 @@ from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.generation import GenerationBatch
 from parallax_walk.inference.scheduler import Scheduler
 from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.device_memory import release_cached_memory
 from parallax_walk.protocol.versions import Measurement
 from parallax_walk.workers.channel import WorkerChannel, describe_exception
 from parallax_walk.workers.messages import (
@@ -32,6 +33,8 @@ from parallax_walk.workers.messages import (
     VersionLoaded,
 )
 from parallax_walk.workers.weight_buffer import WeightBuffer
+
+_MEMORY_RELEASE_DELAY_S = 10.0
 
 
 class InferenceWorker:
@@ -57,7 +60,11 @@ class InferenceWorker:
     def serve_requests(self) -> None:
         while True:
             is_busy = any(self._untokenized.values()) or self._scheduler.has_completions
-            message = self._channel.receive(0.0 if is_busy or self._measurements else None)
+            message = (
+                self._channel.receive(0.0)
+                if is_busy or self._measurements
+                else self._wait_for_message()
+            )
             if message is not None:
                 self._handle_message(message)
                 continue
@@ -77,6 +84,11 @@ class InferenceWorker:
                     self._scheduler.credit_tokenization(time.monotonic() - start)
             elif batch is None:
                 self._scheduler.credit_tokenization(math.inf)
+
+    def _wait_for_message(self) -> Message | None:
+        if (message := self._channel.receive(time.monotonic() + _MEMORY_RELEASE_DELAY_S)) is None:
+            release_cached_memory(self._model.device)
+        return message or self._channel.receive()
 
     def _handle_message(self, message: Message) -> None:
         if isinstance(message, LoadVersion):

@@ -78,8 +78,9 @@ def verify_model(model: AdapterModel, role: Role) -> None:
 
 def _get_model(hello: Hello, preloaded: AdapterModel | None) -> AdapterModel:
     if preloaded is None:
+        config = hello.worker if hello.role == "trainer" else hello.worker.select_inference_device()
         try:
-            return AdapterModel(hello.model, hello.worker)
+            return AdapterModel(hello.model, config)
         except ParallaxError:
             raise
         except Exception as error:

@@ -14,6 +14,7 @@ from parallax_walk.errors import (
     WorkerError,
 )
 from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.device_memory import release_cached_memory
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.contribution import store_slow_contribution
 from parallax_walk.training.loading import load_pages
@@ -73,6 +74,7 @@ class TrainerWorker:
                 self._requested = None
                 with self._notes.hold_snapshot():
                     self._handle_train(message)
+                release_cached_memory(self._model.device)
             elif isinstance(message, Load):
                 self._load_weights(message.weights)
             elif isinstance(message, Prepare):
@@ -84,6 +86,7 @@ class TrainerWorker:
                     self._buffer.prefault_pages()
                     trainer = self._get_trainer(request.settings)
                     trainer.prepare_visit(request.settings, request.data_position, request.limit_s)
+                release_cached_memory(self._model.device)
                 # A warm-up overwrites the adapter.
                 loaded, self._loaded = self._loaded, None
                 if loaded is not None:
