@@ -12,6 +12,8 @@ from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.storage.store import Store
 
 MAX_ROW_COUNT = 256
+# A copied row keeps its certificate if none of this many rows before it has one.
+CERTIFICATE_INTERVAL = 64
 # The rows whose ancestry is checked in one scan, which delays other I/O by about 10 ms.
 PRUNING_ROW_COUNT = 1024
 

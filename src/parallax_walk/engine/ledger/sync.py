@@ -11,10 +11,11 @@ from typing import TypeVar
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.recovery_histories import is_history_ambiguous, select_history
-from parallax_walk.engine import events
+from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import DiskBusyError
 from parallax_walk.engine.ledger.stored_rows import (
+    CERTIFICATE_INTERVAL,
     MAX_ROW_COUNT,
     BrokenLink,
     LedgerScanner,
@@ -73,7 +74,8 @@ class LedgerSync:
         self._oldest_gap = (0, context.get_time())
         # The time of the first request since the last reply.
         self._unanswered_since = math.inf
-        self._requested_at = -math.inf
+        self._requested_at = self._witnessed_at = -math.inf
+        replica.add_commit_listener(self._record_round)
         self._record_progress()
         context.network.subscribe(LedgerRequest, self._receive_request)
         context.network.subscribe(LedgerRows, self._receive_rows)
@@ -89,6 +91,9 @@ class LedgerSync:
     def _report_unlinked_rows(self, rows: tuple[LedgerRow, LedgerRow] | None) -> None:
         if rows is not None:
             self._report_fork(*rows)
+
+    def _record_round(self, records: list[Record]) -> None:
+        self._witnessed_at = self._context.get_time()
 
     def _record_progress(self) -> None:
         self._progress_at = self._context.get_time()
@@ -220,43 +225,61 @@ class LedgerSync:
 
     def _receive_rows(self, origin: int, message: LedgerRows) -> None:
         self._unanswered_since = math.inf
-        expected_rows = [
-            row for row in message.rows if self._is_expected(row.record) and self._is_intact(row)
-        ]
-        runs = _split_into_runs(expected_rows, self._replica.anchor.generation)
+        rows = self._select_expected(message.rows)
+        if self._is_replacing:
+            self._replace_rows(origin, list(filter(self._is_intact, rows)))
+        else:
+            self._link_rows(origin, rows, is_truncated=len(message.rows) == MAX_ROW_COUNT)
+
+    def _link_rows(self, origin: int, rows: list[LedgerRow], is_truncated: bool) -> None:
+        runs = _split_into_runs(rows, self._replica.anchor.generation)
 
         def store_runs(links: list[RunLinks]) -> None:
-            rows = [
+            kept_runs = [
+                _drop_redundant_certificates(run) if link == (None, True) else run
+                for run, link in zip(runs, links, strict=True)
+            ]
+            if damaged := [row for run in kept_runs for row in run if not self._is_intact(row)]:
+                self._link_rows(origin, [row for row in rows if row not in damaged], is_truncated)
+                return
+            linked_rows = [
                 row
-                for run, (conflict, has_child) in zip(runs, links, strict=True)
+                for run, (conflict, has_child) in zip(kept_runs, links, strict=True)
                 if conflict is None or self._resolve_conflict(run, conflict)
                 for row in (run if has_child else self._drop_unverified_rows(run))
-                if self._is_expected(row.record)
             ]
-            self._store_rows(origin, rows, is_truncated=len(message.rows) == MAX_ROW_COUNT)
+            self._store_rows(origin, self._select_expected(linked_rows), is_truncated)
 
-        def replace_rows(is_ancestry: bool) -> None:
+        if runs:
+            self._run_io(lambda: [check_links(self._store, run) for run in runs], store_runs)
+        else:
+            self._ask_next_source()
+
+    def _replace_rows(self, origin: int, rows: list[LedgerRow]) -> None:
+        runs = _split_into_runs(rows, self._replica.anchor.generation)
+
+        def store_run(is_ancestry: bool) -> None:
             if is_ancestry:
                 self._is_replacing = False
-                rows = [row for row in runs[-1] if self._is_expected(row.record)]
-                self._replica.writer.add_rows(rows)
+                self._replica.writer.add_rows(self._select_expected(runs[-1]))
                 self._replica.writer.call_when_stored(lambda: self._scan_ledger(origin))
             else:
                 self._ask_next_source()
 
-        if not runs:
-            self._ask_next_source()
-        elif self._is_replacing:
-            self._run_io(lambda: self._scanner.remove_displaced_rows(runs[-1]), replace_rows)
+        if runs:
+            self._run_io(lambda: self._scanner.remove_displaced_rows(runs[-1]), store_run)
         else:
-            self._run_io(lambda: [check_links(self._store, run) for run in runs], store_runs)
+            self._ask_next_source()
 
-    def _is_expected(self, record: Record) -> bool:
-        anchor = self._replica.anchor
-        for generation, slot in self._get_manifest().recovery_positions:
-            if record.generation < generation and record.slot >= slot:
-                return False
-        return 0 < record.slot <= anchor.slot and record.generation <= anchor.generation
+    def _select_expected(self, rows: list[LedgerRow]) -> list[LedgerRow]:
+        anchor, positions = self._replica.anchor, self._get_manifest().recovery_positions
+        for generation, slot in positions:
+            rows = [x for x in rows if x.record.generation >= generation or x.record.slot < slot]
+        return [
+            row
+            for row in rows
+            if 0 < row.record.slot <= anchor.slot and row.record.generation <= anchor.generation
+        ]
 
     def _resolve_conflict(self, run: list[LedgerRow], link: BrokenLink) -> bool:
         """Return whether to store `run` despite `link`.
@@ -301,7 +324,9 @@ class LedgerSync:
             replica.writer.call_when_stored(lambda: self._scan_ledger(origin))
             return
         if rows:
-            replica.writer.call_when_stored(self._context.request_poll)
+            # While the walk advances, the write of the next witness round stores them.
+            if self._context.get_time() - self._witnessed_at > 2 * timeouts.MAX_ROUND_INTERVAL_S:
+                replica.writer.call_when_stored(self._context.request_poll)
             # The next source is asked only for what this one lacks of the older slots.
             stop = rows[0].record.slot
             self._gaps = [range(g.start, min(g.stop, stop)) for g in self._gaps if g.start < stop]
@@ -310,6 +335,23 @@ class LedgerSync:
 
 def _has_votes(row: LedgerRow) -> bool:
     return row.signed_certificate is not None
+
+
+def _drop_redundant_certificates(run: list[LedgerRow]) -> list[LedgerRow]:
+    """The stored child of `run` vouches for it, and each certificate costs four signature checks.
+
+    An audit needs those that close a term, and the proof of a fork one of the rows after it.
+    """
+    rows, certified_slot = [], run[0].record.slot - 1
+    for row in run:
+        record = row.record
+        is_due = record.slot - certified_slot >= CERTIFICATE_INTERVAL
+        if is_due or record.closes_term or record.election_slot == record.slot:
+            certified_slot = record.slot if row.certificate else certified_slot
+            rows.append(row)
+        else:
+            rows.append(LedgerRow(record, None))
+    return rows
 
 
 def _split_into_runs(rows: list[LedgerRow], generation: int) -> list[list[LedgerRow]]:
