@@ -1,12 +1,14 @@
 """Exchanging status with neighbors: certificates, manifests, and catching up after a start."""
 
+import math
+
 from msgspec.structs import replace
 
 from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.manifests import ManifestKeeper
-from parallax_walk.engine.messages import NeighborStatus
+from parallax_walk.engine.messages import NeighborStatus, TreeRequest
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.routing.network import CONTROL_SIZE
@@ -14,10 +16,13 @@ from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol.forks import is_conflict, is_first_history, is_root
 from parallax_walk.protocol.inputs import CatchUp, LearnChain, LearnWitnessed
 from parallax_walk.protocol.learning import is_descent_hidden
+from parallax_walk.protocol.messages import WitnessRequest
 from parallax_walk.protocol.records import Record
 
 ROUTINE_INTERVAL_S = 2.0
 UNCHANGED_INTERVAL_S = 6.0
+# Bulk data may still be queued on a slow link for this long.
+BULK_LIFETIME_S = 10.0
 MAJORITY_CHECK_INTERVAL_S = 0.2
 # After a partition, a neighbor relays the majority's advertisements before it finds itself behind.
 RECONNECTION_DELAY_S = 2.0
@@ -38,10 +43,11 @@ class Gossip:
         self._link_state = link_state
         self._manifests = manifests
         self._sent_at = self._checked_at = self._learned_at = float("-inf")
-        self._lacked_majority_at = float("-inf")
+        self._lacked_majority_at = self._called_at = self._broadcast_at = float("-inf")
         self._sent_urgent_state: object = None
         self._sent_routine_state: object = None
         context.network.subscribe(NeighborStatus, self._receive_status)
+        context.network.subscribe(TreeRequest, self._record_call)
 
     def send_status(self, neighbors: list[int]) -> None:
         replica = self._replica
@@ -56,8 +62,9 @@ class Gossip:
         )
         for neighbor in neighbors:
             echo_time = self._context.congestion.get_echo_time(neighbor, status.sent_at)
+            has_sent_bulk = self._has_sent_bulk(neighbor, status.sent_at)
             self._context.network.send_to_neighbors(
-                [neighbor], replace(status, echo_time=echo_time)
+                [neighbor], replace(status, echo_time=echo_time, has_sent_bulk=has_sent_bulk)
             )
 
     def poll(self) -> None:
@@ -77,10 +84,29 @@ class Gossip:
         routine_state = (anchor.slot, replica.state.witnessed.slot, replica.writer.ledger_end)
         is_changed = routine_state != self._sent_routine_state
         interval_s = ROUTINE_INTERVAL_S if is_changed else UNCHANGED_INTERVAL_S
-        if urgent_state != self._sent_urgent_state or now - self._sent_at >= interval_s:
+        is_urgent = urgent_state != self._sent_urgent_state
+        if is_urgent or now - self._sent_at >= interval_s:
             self._sent_urgent_state, self._sent_routine_state = urgent_state, routine_state
-            self._sent_at = now
-            self.send_status(self._neighbors.list_live())
+            self._sent_at, neighbors = now, self._neighbors.list_live()
+            # The witness round that reached this site brings its certificate to the neighbors too.
+            is_redundant = not is_urgent and now - self._called_at < ROUTINE_INTERVAL_S
+            if is_redundant and now - self._broadcast_at < UNCHANGED_INTERVAL_S:
+                neighbors = [site for site in neighbors if self._may_be_congested(site, now)]
+            else:
+                self._broadcast_at = now
+            self.send_status(neighbors)
+
+    def _may_be_congested(self, neighbor: int, now: float) -> bool:
+        """A status measures the round trip, which only bulk data can lengthen."""
+        status = self._neighbors.statuses[neighbor]
+        return self._has_sent_bulk(neighbor, now) or (status is not None and status.has_sent_bulk)
+
+    def _has_sent_bulk(self, neighbor: int, now: float) -> bool:
+        return now - self._context.network.bulk_times.get(neighbor, -math.inf) < BULK_LIFETIME_S
+
+    def _record_call(self, origin: int, message: TreeRequest) -> None:
+        if isinstance(message.request, WitnessRequest):
+            self._called_at = self._context.get_time()
 
     def _learn_newest_certificate(self) -> None:
         """Verify one certificate per interval, instead of one per neighbor."""

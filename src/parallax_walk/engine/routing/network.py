@@ -12,7 +12,7 @@ from parallax_walk.engine.messages import decode_message, encode_message
 from parallax_walk.errors import CorruptDataError, InvalidMessageError, UnknownTagError
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.paths import Path, PathTree, SharedTree, choose_distributor, is_path_live
-from parallax_walk.overlay.router import Branch, Router, create_tree
+from parallax_walk.overlay.router import LEDGER_PRIORITY, Branch, Router, create_tree
 from parallax_walk.overlay.topology import Topology
 from parallax_walk.protocol.messages import Message
 from parallax_walk.walk.link_rates import (
@@ -49,6 +49,8 @@ class Network:
         self.topology = Topology(site, create_static_view(manifest))
         self._router = Router(site, self._send_frame, partial(host.clock.call_later, 0))
         self._handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
+        # By neighbor, when it was last sent weights.
+        self.bulk_times: dict[int, float] = {}
         self._trees: dict[tuple[int, int | None], PathTree] = {}
         self._tree_edges: object = None
         self._control_paths: dict[int, tuple[Path | None, float]] = {}
@@ -218,6 +220,8 @@ class Network:
         return self._queue_delay_s
 
     def _send_frame(self, neighbor: int, frame: bytes, priority: int) -> None:
+        if priority not in (CONTROL_PRIORITY, LEDGER_PRIORITY):
+            self.bulk_times[neighbor] = self._host.clock.get_time()
         self._host.send_frame(neighbor, frame, priority)
 
     def _deliver_payload(self, origin: int, payload: memoryview) -> None:
