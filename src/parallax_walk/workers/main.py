@@ -23,7 +23,7 @@ from parallax_walk.workers.messages import (
 from parallax_walk.workers.trainer_worker import TrainerWorker
 from parallax_walk.workers.weight_buffer import WeightBuffer
 
-_NICENESS = 10
+_INFERENCE_NICENESS, _FORKED_NICENESS = 10, 3
 _PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15
 _MAX_FREE_BYTES = 1 << 30
 
@@ -41,9 +41,11 @@ def serve_connection(connection: socket.socket, preloaded: AdapterModel | None) 
     channel.send(Started(os.getpid(), get_pid_namespace()))
     try:
         ctypes.CDLL(None).prctl(_PR_SET_NAME, hello.role.encode())
-        # A forked trainer shares its machine, and must not delay the nodes and reads of others.
-        if hello.role == "inference" or preloaded is not None:
-            os.nice(_NICENESS)
+        # Forked workers share a machine, where one site's trainer must not starve another's reads.
+        if preloaded is not None:
+            os.nice(_FORKED_NICENESS)
+        elif hello.role == "inference":
+            os.nice(_INFERENCE_NICENESS)
         model = _get_model(hello, preloaded)
         verify_model(model, hello.role)
         buffer = WeightBuffer(descriptors[0], hello.model.parameter_count)
