@@ -34,6 +34,7 @@ class NeighborStatus(Message, frozen=True, tag=2):
     echo_time: float | None = None
     # The newest witnessed record, unless it is `committed`.
     witnessed: Chain | None = None
+    has_sent_bulk: bool = False
 
 
 class ManifestUpdate(Message, frozen=True, tag=3):

@@ -64,7 +64,7 @@ class SiteEngine:
         if site_id not in site_ids:
             raise ConfigurationError(f"site_id {site_id!r} is not in manifest {manifest.serial}")
         self._host = host
-        self._is_poll_requested = False
+        self._is_poll_requested = self._was_busy = False
         self._tick_at = float("inf")
         self._polled_at, self._save_started_at = host.clock.get_time(), float("-inf")
         self._save_hashes: set[bytes] = set()
@@ -227,10 +227,14 @@ class SiteEngine:
         self.recovery_planner.poll()
         self.replica.writer.poll()
         self.weights.collect_garbage(self._get_pinned_hashes)
-        interval_s = timeouts.BUSY_TICK_S if self._is_busy() else timeouts.IDLE_TICK_S
+        self._was_busy = self._is_busy()
+        interval_s = timeouts.BUSY_TICK_S if self._was_busy else timeouts.IDLE_TICK_S
         if now + interval_s < self._tick_at:
-            self._tick_at = tick_at = now + interval_s
-            self._host.clock.call_later(interval_s, lambda: self._tick(tick_at))
+            self._schedule_tick(now + interval_s, now)
+
+    def _schedule_tick(self, tick_at: float, now: float) -> None:
+        self._tick_at = tick_at
+        self._host.clock.call_later(tick_at - now, lambda: self._tick(tick_at))
 
     def _prioritize_vote(self) -> None:
         context, replica = self.context, self.replica
@@ -240,10 +244,15 @@ class SiteEngine:
             self.weights.store_urgently(replica.latest.chain)
 
     def _tick(self, tick_at: float) -> None:
-        if tick_at == self._tick_at:
-            if self._host.clock.get_time() - tick_at <= MIN_TICK_DELAY_S:
-                self._tick_at = float("inf")
-            self._poll()
+        if tick_at != self._tick_at:
+            return
+        now, due_at = self._host.clock.get_time(), self._polled_at + timeouts.IDLE_TICK_S
+        if now - tick_at <= MIN_TICK_DELAY_S:
+            self._tick_at = float("inf")
+            if due_at - now > timeouts.BUSY_TICK_S and not self._was_busy:
+                self._schedule_tick(due_at, now)
+                return
+        self._poll()
 
     def _detect_suspension(self, now: float) -> None:
         context, delay_s = self.context, now - self._tick_at

@@ -4,6 +4,7 @@ from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.election_history import ElectionHistory
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.ledger.stored_rows import CERTIFICATE_INTERVAL
 from parallax_walk.engine.messages import AncestryRequest
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import ParallaxError
@@ -13,8 +14,8 @@ from parallax_walk.protocol.messages import AncestryReply, ForkProof
 from parallax_walk.protocol.outputs import RequestAncestry
 from parallax_walk.protocol.records import LedgerRow
 
-# A few, because some rows have no certificate.
-ANCESTRY_ROW_COUNT = 4
+# The rows that are searched for a certificate.
+ANCESTRY_ROW_COUNT = 2 * CERTIFICATE_INTERVAL
 
 
 class ForkChecks:
@@ -76,6 +77,7 @@ class ForkChecks:
 
         def send_rows(result: list[LedgerRow] | ParallaxError) -> None:
             rows = [] if isinstance(result, ParallaxError) else result
+            rows = rows[:4] + [row for row in rows[4:] if row.signed_certificate][:1]
             election_id = self._elections.get_election_id(slot)
             reply = AncestryReply(slot, rows, self._replica.committed, election_id)
             if origin in self._neighbors.statuses:

@@ -22,6 +22,7 @@ _FIELDS_BY_KEY = {
     layout.AUTHORED_KEY: "authored",
     layout.FORK_KEY: "fork",
 }
+_POLLED_KEYS = {layout.IDENTITY_KEY, layout.AUTHORED_KEY, layout.FORK_KEY, layout.MANIFEST_KEY}
 
 
 class DurableWriter:
@@ -146,6 +147,10 @@ class DurableWriter:
             for key in self._list_changed_keys()
         }
 
+        # No component of a site without duties waits for the write of a witness round.
+        has_duties = state.is_acceptor_site or state.pending_saves or not state.has_rejoined
+        is_routine = not (has_duties or self.storage_error or batch.keys() & _POLLED_KEYS)
+
         def write_batch() -> int:
             if abandoned_slots:
                 self._store.truncate_ledger(min(abandoned_slots), state.anchor.generation + 1)
@@ -157,7 +162,8 @@ class DurableWriter:
         def finish_write(result: int | ParallaxError) -> None:
             self._is_writing, self._writing_values = False, {}
             self._written_at = self._context.get_time()
-            self._context.request_poll()
+            if isinstance(result, ParallaxError) or not is_routine:
+                self._context.request_poll()
             if isinstance(result, ParallaxError):
                 self._set_error(str(result))
                 self._values = values | self._values
