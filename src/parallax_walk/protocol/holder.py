@@ -74,12 +74,15 @@ def create_child(
         "acceptors": parent.child_acceptors,
         "next_acceptors": None,
         "term_start_slot": parent.slot if parent.closes_term else parent.term_start_slot,
+        "term_start_ms": parent.walk_time_ms if parent.closes_term else parent.term_start_ms,
         "hop_count": 0,
         "walk_state_hash": compute_hash(walk_state),
         "visit": None,
         "recovery": None,
         "is_refounding": False,
     } | changes
+    if fields["next_acceptors"] is not None:
+        fields["learner"] = None
     if fields["ballot"] != parent.child_ballot:
         digest = compute_hash(parent.hash + msgspec.msgpack.encode(fields["ballot"]))
         fields |= {"election_slot": parent.slot + 1, "election_id": int.from_bytes(digest[:4])}

@@ -2,7 +2,7 @@
 
 import heapq
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from random import Random
 
 from parallax_walk.config.manifest import Placement
@@ -29,6 +29,7 @@ def choose_next_acceptors(
     placement: Placement,
     slots_in_term: int,
     seed: bytes,
+    slow_sites: Container[int] = (),
 ) -> list[int] | None:
     """Return the committee of the next term, or None if the term continues with `current`."""
     kept = [site for site in current if site in view.durable]
@@ -38,13 +39,14 @@ def choose_next_acceptors(
             return None
         upcoming = [site for site in route if site in view.durable]
         selected = list(dict.fromkeys(upcoming + kept))
-        committee = _fill_committee(view, selected, current, Random(seed))
+        committee = _fill_committee(view, selected, current, Random(seed), slow_sites)
     elif not is_complete:
-        committee = complete_committee(view, current, seed)
-    elif slots_in_term >= SPREAD_ROTATION_SLOTS:
-        committee = _replace_oldest(view, kept, Random(seed))
-    elif slots_in_term > 0 and slots_in_term % SPREAD_REBALANCE_SLOTS == 0:
-        committee = _rebalance_regions(view, kept, seed)
+        committee = _fill_committee(view, kept, current, Random(seed), slow_sites)
+    elif slots_in_term >= SPREAD_ROTATION_SLOTS or (
+        slots_in_term > 0 and slots_in_term % SPREAD_REBALANCE_SLOTS == 0
+    ):
+        is_due = slots_in_term >= SPREAD_ROTATION_SLOTS
+        committee = improve_committee(view, kept, is_due, seed, slow_sites)
     else:
         return None
     return None if set(committee) == set(current) else committee
@@ -54,6 +56,49 @@ def complete_committee(view: NetworkView, current: Sequence[int], seed: bytes) -
     """Return a committee of full size. Only durable sites replace the members in `current`."""
     kept = [site for site in current if site in view.durable]
     return _fill_committee(view, kept, current, Random(seed))
+
+
+def improve_committee(
+    view: NetworkView,
+    committee: list[int],
+    is_rotation_due: bool,
+    seed: bytes,
+    slow_sites: Container[int],
+) -> list[int]:
+    """Replace a slow acceptor, one in a crowded region, or else the oldest if that is due.
+
+    The new acceptor comes last. The result is `committee` if no site can take such a seat.
+    """
+    outgoing_sites = [
+        site
+        for site in _sort_for_replacement(view, committee, slow_sites)
+        if is_rotation_due or site in slow_sites or _is_crowded(view, committee, site)
+    ]
+    if not outgoing_sites:
+        return committee
+    candidates, random = view.durable.difference(committee), Random(seed)
+    fast_candidates = [site for site in candidates if site not in slow_sites]
+    for outgoing in outgoing_sites if candidates else ():
+        is_crowded = _is_crowded(view, committee, outgoing)
+        if not (fast_candidates or is_crowded):
+            continue
+        kept = [site for site in committee if site != outgoing]
+        pool = candidates if is_crowded else fast_candidates
+        replaced = [*kept, _choose_acceptor(view, kept, pool, random, slow_sites)]
+        if _is_as_spread(view, replaced, committee):
+            return replaced
+    return committee
+
+
+def admit_learner(
+    view: NetworkView, committee: list[int], learner: int, slow_sites: Container[int]
+) -> list[int]:
+    """Return `committee` with `learner` in place of an acceptor, if the regions permit that."""
+    for outgoing in _sort_for_replacement(view, committee, slow_sites):
+        replaced = [*(site for site in committee if site != outgoing), learner]
+        if learner not in committee and _is_as_spread(view, replaced, committee):
+            return replaced
+    return committee
 
 
 def _get_committee_size(view: NetworkView) -> int:
@@ -66,72 +111,87 @@ def _get_max_region_load(view: NetworkView, committee: Iterable[int], region_cou
     return sum(load for _, load in loads.most_common(region_count))
 
 
-def _rebalance_regions(view: NetworkView, committee: list[int], seed: bytes) -> list[int]:
-    """Move one acceptor to a region that has two fewer, as after an outage of that region.
+def _sort_for_replacement(
+    view: NetworkView, committee: list[int], slow_sites: Container[int]
+) -> list[int]:
+    return sorted(
+        committee, key=lambda site: (not _is_crowded(view, committee, site), site not in slow_sites)
+    )
 
-    With six or more regions, no two of them then hold more than three acceptors.
+
+def _is_crowded(view: NetworkView, committee: list[int], site: int) -> bool:
+    """Return whether the region of `site` has the most acceptors, and two more than another.
+
+    That follows an outage. With six or more regions, no two otherwise have more than three.
     """
-    loads = Counter(view.regions[site] for site in committee)
-    region, load = loads.most_common(1)[0]
-    if load == 1:
-        return committee
-    candidates = [
-        site
-        for site in view.durable
-        if loads[view.regions[site]] < load - 1 and site not in committee
-    ]
-    if not candidates:
-        return committee
-    outgoing = next(site for site in committee if view.regions[site] == region)
-    kept = [site for site in committee if site != outgoing]
-    return [*kept, _choose_acceptor(view, kept, candidates, Random(seed))]
+    loads = Counter(view.regions[item] for item in committee)
+    load = loads[view.regions[site]]
+    return load == max(loads.values()) > 1 and any(
+        loads[view.regions[item]] < load - 1 and item not in committee for item in view.durable
+    )
 
 
-def _replace_oldest(view: NetworkView, committee: list[int], random: Random) -> list[int]:
-    """Replace the oldest acceptor whose replacement overloads no region, and no pair of them."""
-    max_loads = {
-        count: max(limit, _get_max_region_load(view, committee, count))
+def _is_as_spread(view: NetworkView, replaced: list[int], committee: list[int]) -> bool:
+    """Return whether `replaced` overloads no region and no pair of them more than `committee`."""
+    return all(
+        _get_max_region_load(view, replaced, count)
+        <= max(limit, _get_max_region_load(view, committee, count))
         for count, limit in ((1, MAX_ACCEPTORS_PER_REGION), (2, MAX_ACCEPTORS_PER_REGION_PAIR))
-    }
-    candidates = view.durable.difference(committee)
-    if not candidates:
-        return committee
-    for outgoing in committee:
-        kept = [site for site in committee if site != outgoing]
-        replaced = [*kept, _choose_acceptor(view, kept, candidates, random)]
-        if all(
-            _get_max_region_load(view, replaced, count) <= max_load
-            for count, max_load in max_loads.items()
-        ):
-            return replaced
-    return committee
+    )
 
 
 def _fill_committee(
-    view: NetworkView, selected: list[int], current: Sequence[int], random: Random
+    view: NetworkView,
+    selected: list[int],
+    current: Sequence[int],
+    random: Random,
+    slow_sites: Container[int] = (),
 ) -> list[int]:
     """Extend `selected` with durable sites, then `current` ones, then any other members."""
     size = _get_committee_size(view)
     committee = selected[:size]
     for source in (view.durable, view.members.intersection(current), view.reachable, view.members):
         while len(committee) < size and (candidates := source.difference(committee)):
-            committee.append(_choose_acceptor(view, committee, candidates, random))
+            committee.append(_choose_acceptor(view, committee, candidates, random, slow_sites))
     return committee
 
 
 def _choose_acceptor(
-    view: NetworkView, committee: Sequence[int], candidates: Iterable[int], random: Random
+    view: NetworkView,
+    committee: Sequence[int],
+    candidates: Iterable[int],
+    random: Random,
+    slow_sites: Container[int],
 ) -> int:
-    """Return a well-connected candidate from the regions with the fewest acceptors."""
+    """Return a fast candidate near the committee, from the regions with the fewest acceptors."""
     loads = Counter(view.regions[site] for site in committee)
-    by_load: dict[int, list[int]] = {}
+    groups: dict[tuple[int, bool], dict[int, tuple[float, float]]] = {}
     for site in candidates:
-        by_load.setdefault(loads.get(view.regions[site], 0), []).append(site)
+        key = loads.get(view.regions[site], 0), site in slow_sites
+        groups.setdefault(key, {})[site] = _get_connectivity(view, site)
+    group = groups[min(groups)]
+    min_rate = max(rate for rate, _ in group.values()) / 2
+    hop_counts = _count_hops(view, committee, min_rate)
     pool = heapq.nlargest(
         CANDIDATE_POOL_SIZE,
-        ((*_get_connectivity(view, site), site) for site in by_load[min(by_load)]),
+        (
+            (rate, -hop_counts.get(site, len(view.edges)), total_rate, site)
+            for site, (rate, total_rate) in group.items()
+            if rate >= min_rate
+        ),
     )
-    return random.choice([site for rate, _, site in pool if rate >= pool[0][0] / 2])
+    return random.choice([site for *_, site in pool])
+
+
+def _count_hops(view: NetworkView, sources: Sequence[int], min_rate: float) -> dict[int, int]:
+    """Return how many links of at least `min_rate` each site would add to the tree of the diffs."""
+    counts, sites = dict.fromkeys(sources, 0), list(sources)
+    for site in sites:
+        for neighbor, _, bytes_per_s in view.edges[site]:
+            if bytes_per_s >= min_rate and neighbor not in counts:
+                counts[neighbor] = counts[site] + 1
+                sites.append(neighbor)
+    return counts
 
 
 def _get_connectivity(view: NetworkView, site: int) -> tuple[float, float]:

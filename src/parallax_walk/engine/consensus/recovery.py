@@ -22,7 +22,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import AncestryRequest
 from parallax_walk.engine.reservations.stored_table import StoredTable
 from parallax_walk.engine.versions.archive import Archive
-from parallax_walk.engine.visits.record_builder import create_committee
+from parallax_walk.engine.visits.committee import create_committee
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.forks import (

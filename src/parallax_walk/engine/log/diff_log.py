@@ -37,6 +37,10 @@ RECORD_TIMEOUT_S, TARGET_TIMEOUT_S = 0.2, 1.5
 # A spare acceptor follows once nothing has been committed for this long, or for two intervals
 # between updates, because the commits may be waiting for it after all.
 SPARE_TIMEOUT_S = 1.0
+# A log is current while it lacks no committed record that is older than this.
+MAX_CURRENT_LAG_MS = 1000
+# A site advertises for the second time that its log was not current for the first, or a download.
+LAGGING_TIMEOUT_S, LAGGING_DURATION_S = 5.0, 300.0
 FETCH_PURPOSE = "log"
 
 DiffsCallback = Callable[[list[tuple[bytes, bytes]] | ParallaxError], None]
@@ -59,7 +63,8 @@ class DiffLog:
         # The weights that only an applied diff can verify.
         self._unlinked_hashes: set[bytes] = set()
         self._observed_chain: Chain | None = None
-        self._committed_at = self._connected_at = context.get_time()
+        self._committed_at = self._connected_at = self._current_at = context.get_time()
+        self._lagging_until = -math.inf
         # The committed record whose weights are being obtained, and since when.
         self._target: tuple[Chain, float] | None = None
         self._appended_hash = b""
@@ -70,6 +75,10 @@ class DiffLog:
     @property
     def is_checkpoint_due(self) -> bool:
         return self._chain_length > self._get_checkpoint_interval() and not self._files.queue_length
+
+    @property
+    def is_lagging(self) -> bool:
+        return self._context.get_time() < self._lagging_until
 
     def store_checkpoint(self, entry: CachedWeights) -> None:
         """Write committed weights as a snapshot, which releases the diffs before them."""
@@ -125,13 +134,20 @@ class DiffLog:
 
     def poll(self) -> None:
         chain = self._replica.latest.chain
-        self.is_following = self._should_follow(chain)
+        context, now = self._context, self._context.get_time()
+        is_log_site = context.site in list_log_sites(chain) and has_log(context, chain)
+        is_log_site = is_log_site and self._replica.is_caught_up
+        self.is_following = is_log_site and not self._is_spare(chain)
         if self.is_following:
             self._follow_chain(chain)
         else:
             self._target = self._observed_chain = None
             self._chain_length, self._pool.is_log_current = 0, False
             self._unlogged.clear()
+        if self._pool.is_log_current or not is_log_site:
+            self._current_at = now
+        elif self._committed_at - self._current_at > LAGGING_TIMEOUT_S + self._get_download_s():
+            self._lagging_until = now + LAGGING_DURATION_S
         self._pool.poll()
 
     def find_missing_author(self) -> int | None:
@@ -145,15 +161,14 @@ class DiffLog:
         holder = prefix.tail.next_holder
         return holder.site if holder and chain.has_gap else None
 
-    def _should_follow(self, chain: Chain) -> bool:
-        context, site = self._context, self._context.site
-        if not (
-            self._replica.is_caught_up and site in list_log_sites(chain) and has_log(context, chain)
-        ):
-            return False
+    def _is_spare(self, chain: Chain) -> bool:
+        context = self._context
         timeout_s = max(SPARE_TIMEOUT_S, 2 * chain.tail.typical_interval_ms / 1000)
         is_stalled = context.get_time() - self._committed_at > timeout_s
-        return is_stalled or not is_spare_acceptor(context, chain, site)
+        return not is_stalled and is_spare_acceptor(context, chain, context.site)
+
+    def _get_download_s(self) -> float:
+        return self._context.snapshot_size / self._context.network.slowest_bytes_per_s
 
     def _record_commits(self, records: list[Record]) -> None:
         self._committed_at = self._context.get_time()
@@ -253,7 +268,8 @@ class DiffLog:
             record = self._records.get(record.parent_hash) if len(missing) < MAX_LAG_COUNT else None
         if record is not None:
             self._connected_at = now
-        self._pool.is_log_current = record is not None and len(missing) <= MAX_UNCOMMITTED_COUNT
+        lag_ms = anchor.walk_time_ms - missing[-1].walk_time_ms if missing else 0
+        self._pool.is_log_current = record is not None and lag_ms <= MAX_CURRENT_LAG_MS
         if record is not None and not files.is_verified(record.weights_hash):
             self._weights.require(FETCH_PURPOSE, record.weights_hash, list, ACCEPTOR_PRIORITY)
         elif record is None:

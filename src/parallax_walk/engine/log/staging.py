@@ -32,7 +32,8 @@ class DiffStager:
         context, chain = self._context, self._replica.latest.chain
         if diff_hash != self._diff_hash:
             self._diff_hash, self._resend_count = diff_hash, 0
-            self._recipients, self._receipts, self.current_sites = set(), set(), set()
+            for sites in (self._recipients, self._receipts, self.current_sites):
+                sites.clear()
         is_staged = self._has_quorum()
         if not is_staged and self._recipients and self._is_overdue(len(diff)):
             self._recipients, self._resend_count = set(self._receipts), self._resend_count + 1
