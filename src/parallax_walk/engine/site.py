@@ -324,6 +324,7 @@ class SiteEngine:
             is_durable=is_durable,
             is_witness=can_write and not state.identity.has_lost_state,
             has_slow_disk=has_slow_disk,
+            is_lagging=self.diff_log.is_lagging,
             voter_id=voter_id,
             manifest_serial=self.manifests.get_stored_serial(),
         )

@@ -41,6 +41,8 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_faulty: bool = False
     # The congested neighbors whose links have stayed so for long.
     saturated_neighbors: tuple[int, ...] = ()
+    # As an acceptor or learner, the site has recently failed to keep up with the diffs.
+    is_lagging: bool = False
     levels: LevelRange = LevelRange(1, 1)
     # Later releases put their fields here, because relays drop appended ones. Keep it last.
     extensions: bytes = b""

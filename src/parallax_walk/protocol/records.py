@@ -216,7 +216,7 @@ class Payload(Extensible, frozen=True):
     reservation_batch_id: int = 0
     # The site that follows the log in order to become an acceptor.
     learner: int | None = None
-    # The `walk_time_ms` of the record that closed the previous term.
+    # The walk's time at which a term last closed, or a learner was named or given up.
     term_start_ms: int = 0
 
     def get_identity(self) -> Hashable:

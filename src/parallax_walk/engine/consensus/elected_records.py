@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.visits.record_builder import (
+from parallax_walk.engine.visits.committee import (
     create_committee,
     create_next_committee,
 )

@@ -46,7 +46,7 @@ class Lookahead:
         self._context = context
         self._replica = replica
         self._weights = weights
-        self._stager = stager
+        self.stager = stager
         self._publisher = publisher
         self._visit: EarlyVisit | None = None
         # The visit whose record is not known to be committed, and that record.
@@ -193,7 +193,7 @@ class Lookahead:
         result = visit.result
         if not isinstance(result, EarlyUpdate):
             return
-        if self._stager.require_staged(result.visit.diff_hash or b"", result.diff):
+        if self.stager.require_staged(result.visit.diff_hash or b"", result.diff):
             visit.ready_at = min(visit.ready_at, self._context.get_time())
 
     def _restore_proposed_visit(self, chain: Chain, schedule: Schedule) -> None:

@@ -1,7 +1,7 @@
 """Filling in the holder's next record: receiver, acceptors, versions and running estimates."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Set
 from typing import Any
 
 from msgspec.structs import replace
@@ -10,22 +10,18 @@ from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher, VersionFields, get_version_fields
+from parallax_walk.engine.visits.committee import CommitteeFields, plan_committee
 from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.committees import UNKNOWN_VOTER_ID
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.records import (
-    Committee,
     Entry,
     Kind,
     Record,
     Visit,
-    Voter,
-    get_quorum_size,
 )
 from parallax_walk.protocol.reservation_table import select_batch_id
 from parallax_walk.protocol.versions import Version
-from parallax_walk.walk.placement import SPREAD_REBALANCE_SLOTS, choose_next_acceptors
 from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
 from parallax_walk.walk.view import UNSTABLE_DELAY_S
 
@@ -38,7 +34,10 @@ INTERVAL_SMOOTHING, MAX_INTERVAL_RATIO = 0.05, 20
 class RecordBuilder:
     """`parent_time` is the local time at which the walk's time was that of the parent."""
 
-    def __init__(self, context: Context, publisher: Publisher, parent_time: float) -> None:
+    def __init__(
+        self, context: Context, publisher: Publisher, parent_time: float, current_sites: Set[int]
+    ) -> None:
+        self._current_sites = current_sites
         self._parent_time = parent_time
         self._context = context
         self._publisher = publisher
@@ -85,8 +84,8 @@ class RecordBuilder:
         is_manifest_current = serial == context.manifest.serial
         if is_manifest_current:
             changes["memberships"] = context.plan_memberships(parent)
-            changes["next_acceptors"] = committee = self._choose_acceptors(chain, walk)
-            changes |= context.upgrades.plan_activation(chain, receiver, committee)
+            changes |= self._plan_committee(chain, walk)._asdict()
+            changes |= context.upgrades.plan_activation(chain, receiver, changes["next_acceptors"])
         return create_child(
             parent,
             kind,
@@ -126,7 +125,7 @@ class RecordBuilder:
         if self._context.plan_memberships(chain.tail) != chain.tail.memberships:
             return True
         walk = decode_walk_state(chain.entries[-1].walk_state)
-        return self._choose_acceptors(chain, walk) is not None
+        return self._plan_committee(chain, walk).next_acceptors is not None
 
     def _choose_versions(self, parent: Record, current: Version) -> VersionFields:
         """A version waits for a record that names its weights by their cryptographic hash."""
@@ -140,53 +139,10 @@ class RecordBuilder:
     def _get_walk_time_ms(self, parent: Record) -> int:
         return parent.walk_time_ms + round(1000 * (self._context.get_time() - self._parent_time))
 
-    def _choose_acceptors(self, chain: Chain, walk: WalkState) -> Committee | None:
-        """Return the next term's acceptors. At most one uncommitted record closes a term."""
-        context, parent = self._context, chain.tail
-        if parent.child_term != chain.anchor.child_term:
-            return None
-        topology = context.topology
-        usable = [
-            site
-            for site, voter_id in parent.child_acceptors
-            if topology.get_voter(site).voter_id in (voter_id, UNKNOWN_VOTER_ID)
-        ]
-        placement = context.manifest.walk.placement
-        slot_count = 1 if parent.closes_term else parent.slot + 1 - parent.term_start_slot
-        if self._publisher.is_walk_idle(parent) or self._publisher.get_pending_rollback(parent):
-            # No slots pass, so the regions are rebalanced at once. Rotation would never end.
-            slot_count = SPREAD_REBALANCE_SLOTS if placement == "spread" else 0
-        elif placement == "spread":
-            # A new acceptor fetches complete weights, so a faster walk has longer terms.
-            slot_count //= (
-                1 + context.manifest.training.get_lookahead_depth(parent.update_count) // 2
-            )
-        sites = choose_next_acceptors(
-            topology.get_view(), usable, walk.route, placement, slot_count, parent.hash
-        )
-        return None if sites is None else create_next_committee(context, sites, parent)
-
-
-def create_committee(context: Context, sites: Iterable[int], parent: Record) -> Committee:
-    """Return a voter for each of `sites`. One that advertises no id keeps its id in `parent`.
-
-    Under any other id, its return would look like a restore.
-    """
-    previous_ids = dict(parent.child_acceptors)
-    return tuple(
-        Voter(site, voter_id or previous_ids.get(site, UNKNOWN_VOTER_ID))
-        for site, voter_id in map(context.topology.get_voter, sites)
-    )
-
-
-def create_next_committee(
-    context: Context, sites: Iterable[int], parent: Record
-) -> Committee | None:
-    """Return the committee of `sites`, or None if it is unchanged or too few of them can vote."""
-    committee = create_committee(context, sites, parent)
-    voter_count = sum(voter.voter_id != UNKNOWN_VOTER_ID for voter in committee)
-    is_changed = set(committee) != set(parent.child_acceptors)
-    return committee if is_changed and voter_count >= get_quorum_size(len(committee)) else None
+    def _plan_committee(self, chain: Chain, walk: WalkState) -> CommitteeFields:
+        publisher, parent = self._publisher, chain.tail
+        is_idle = publisher.is_walk_idle(parent) or bool(publisher.get_pending_rollback(parent))
+        return plan_committee(self._context, chain, walk.route, is_idle, self._current_sites)
 
 
 def _estimate_interval_ms(parent: Record, interval_ms: int) -> int:

@@ -91,7 +91,9 @@ class Turn:
         self._publisher = publisher
         self._lookahead = lookahead
         self._pacer = pacer
-        self._builder = RecordBuilder(context, publisher, parent_time)
+        self._builder = RecordBuilder(
+            context, publisher, parent_time, lookahead.stager.current_sites
+        )
         self._on_outcome = on_outcome
         self.parent = entry.record
         self._schedule = Schedule(context, entry)
