@@ -1,9 +1,11 @@
 """Ledger copies pass rows that no disk holds, and drop the rows that a recovery abandoned."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.engine.ledger import stored_rows
+from parallax_walk.engine.ledger import stored_rows, sync
 from parallax_walk.engine.ledger.sync import NEIGHBOR_TIMEOUT_S
 from parallax_walk.overlay.router import LEDGER_PRIORITY
 from parallax_walk.protocol.records import Kind, LedgerRow
@@ -163,7 +165,9 @@ def test_row_of_another_history_is_found_although_its_site_restarted_before_the_
         simulation.loop.run_for(15)
 
 
-def test_row_with_a_damaged_certificate_is_not_copied():
+@pytest.mark.parametrize("certificate_interval", [1, stored_rows.CERTIFICATE_INTERVAL])
+def test_row_with_a_damaged_certificate_is_not_copied(monkeypatch, certificate_interval):
+    monkeypatch.setattr(sync, "CERTIFICATE_INTERVAL", certificate_interval)
     simulation = ScriptedSimulation(8, link_offsets=(1,))
     simulation.loop.run_for(12)
     disks = [machine.disk for machine in simulation.machines]
@@ -177,6 +181,22 @@ def test_row_with_a_damaged_certificate_is_not_copied():
     simulation.start_site(1)
     assert simulation.loop.run_until(lambda: slot in disk.rows, 60)
     assert disk.rows[slot] != damaged
+
+
+def test_copied_rows_keep_the_certificates_of_an_audit_and_few_others():
+    simulation = ScriptedSimulation(8, link_offsets=(1,))
+    simulation.wait_for_saves(100)
+    simulation.stop_sites([1])
+    last_slot = simulation.checker.chosen[-1].slot - 5
+    simulation.machines[1].wipe_disk(disk := simulation.create_disk(), simulation.loop.now)
+    simulation.start_site(1)
+    assert simulation.loop.run_until(lambda: disk.ledger_end > last_slot, 60)
+    rows = disk.read_rows(1, last_slot)
+    slots = [0, *(row.record.slot for row in rows if row.certificate), last_slot]
+    assert len(slots) < len(rows) / 4
+    assert all(b - a <= 2 * stored_rows.CERTIFICATE_INTERVAL for a, b in pairwise(slots))
+    closing_rows = [row for row in rows if row.record.closes_term]
+    assert closing_rows and all(row.certificate for row in closing_rows)
 
 
 def test_rows_cross_links_on_which_weights_leave_no_room_for_lower_priorities():
