@@ -24,6 +24,7 @@ TAIL_COHORT_SIZE = 8
 MAX_TAIL_LINK_SHARE = 0.6
 # The time from a record's creation until an acceptor has encoded its weights.
 CHECKPOINT_DELAY_S = 0.25
+TURNAROUND_MARGIN = 1.5
 # An acceptor whose path is this many times slower than another's sends checkpoints last.
 SLOW_SOURCE_RATIO = 4
 # A second tree costs about two links, and a newer base saves about a fifth on each link.
@@ -34,11 +35,15 @@ def plan_timing(context: Context, schedule: Schedule) -> Timing:
     """Return the timing for this site's next turn. A slow site joins an earlier cohort."""
     site, interval_s, depth = context.site, schedule.interval_s, schedule.depth
     distance, tail_distance = schedule.get_start_distance(site), None
-    typical_distance = distance / get_slowdown(schedule.walk, site)
+    # An index beyond the sites has no slowdown.
+    typical_distance: float = schedule.get_start_distance(len(context.manifest.sites))
     if depth > MAX_TAIL_DEPTH:
         # A power of two, so that a rising depth seldom separates sites that share a base.
         size = 1 << max(1, depth // MIN_COMPUTING_COHORT_COUNT).bit_length() - 1
         size = min(size, MAX_COHORT_SIZE)
+        distance = max(
+            int(typical_distance), min(distance, _get_max_distance(schedule, site, size))
+        )
     else:
         size, rate = TAIL_COHORT_SIZE, context.network.get_path_rate(site)
         if not interval_s:
@@ -50,6 +55,20 @@ def plan_timing(context: Context, schedule: Schedule) -> Timing:
             distance += math.ceil(lead_s / interval_s) + size // 2
     cohort = schedule.get_tour_index(site) // size - round((distance - typical_distance) / size)
     return Timing(cohort, size, distance, tail_distance)
+
+
+def _get_max_distance(schedule: Schedule, site: int, size: int) -> int:
+    """Return a limit that keeps a slow site near its neighbors, whose tree it can share."""
+    # A site that would start right after its turn waits for the rest of its cohort.
+    distance, record = len(schedule.view.trainable) - size, schedule.record
+    # The token may be slower than the depth allows, which gives every site more time. The running
+    # estimate of its interval is too high after a wait, and the mean is after a pause.
+    elapsed_ms = record.walk_time_ms - record.published.walk_time_ms
+    mean_ms = elapsed_ms / max(1, record.step - record.published.step)
+    if (interval_ms := min(record.typical_interval_ms, mean_ms)) > 0:
+        needed_s = TURNAROUND_MARGIN * get_slowdown(schedule.walk, site) * schedule.turnaround_s
+        distance = min(distance, round(1000 * needed_s / interval_ms) + size // 2)
+    return distance
 
 
 def group_by_base(bases: Mapping[int, list[bytes | None]]) -> dict[bytes | None, list[int]]:
