@@ -56,7 +56,7 @@ def test_overloaded_node_refuses_one_key_and_answers_another(start_server, monke
     server = start_server(keys=API_KEYS)
 
     def post_completion(key, **fields):
-        headers = {"Authorization": f"Bearer {key}"}
+        headers = {"Authorization": f"Bearer {key}", "Prefer": "wait=0"}
         return server.post_completion(headers, min_step=min_step, **fields)
 
     with ThreadPoolExecutor() as executor:

@@ -1,9 +1,14 @@
-"""`parallax query`: complete a prompt with the newest version."""
+"""`parallax query`: complete a prompt, or a file of prompts, with the newest version."""
 
+import functools
 import json
+import math
 import sys
+import time
+from collections.abc import Iterator
+from datetime import timedelta
 from pathlib import Path
-from typing import Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
@@ -11,11 +16,29 @@ from parallax_walk.cli import api_options as options
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.serving.wire import DEFAULT_TIMEOUT_S
 
+if TYPE_CHECKING:
+    from parallax_walk.serving.bulk_jobs import BulkJob
+
 DEFAULT_MAX_TOKENS = 64
+# A prompt also waits for the job's earlier ones.
+BULK_TIMEOUT_S = 1200.0
 
 
 def query_model(
-    prompt: Annotated[str, typer.Argument(help="The text to continue, or - for standard input.")],
+    prompt: Annotated[
+        str | None, typer.Argument(help="The text to continue, or - for standard input.")
+    ] = None,
+    input_path: Annotated[
+        Path | None,
+        typer.Option("--input", exists=True, dir_okay=False, help="Prompts: .jsonl, .csv or .txt."),
+    ] = None,
+    output_path: Annotated[
+        Path | None,
+        typer.Option("--output", "-o", dir_okay=False, help="Their answers. A rerun resumes it."),
+    ] = None,
+    concurrency: Annotated[
+        int, typer.Option(min=1, max=256, help="Prompts of --input that are sent at a time.")
+    ] = 16,
     max_tokens: Annotated[
         int | None,
         typer.Option(min=1, help="Most tokens to generate.", show_default="64; 1024 with --schema"),
@@ -32,14 +55,23 @@ def query_model(
     ] = False,
     step: options.StepOption = None,
     timeout_s: Annotated[
-        float, typer.Option("--timeout", min=0.1, max=86_400, help="Seconds to wait for each site.")
-    ] = DEFAULT_TIMEOUT_S,
+        float | None,
+        typer.Option(
+            "--timeout",
+            min=0.1,
+            max=86_400,
+            help="Seconds to wait for each site.",
+            show_default="120; 1200 with --input",
+        ),
+    ] = None,
     urls: options.UrlOption = None,
     api_key: options.ApiKeyOption = None,
     ca_file: options.CaFileOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Complete a prompt. The answer never comes from an older version than an earlier one did."""
+    if (prompt is None) == (input_path is None) or (input_path is None) != (output_path is None):
+        raise ConfigurationError("give either a prompt, or --input and --output")
     if prompt == "-":
         prompt = read_prompt()
     max_tokens = max_tokens or (None if schema_path else DEFAULT_MAX_TOKENS)
@@ -55,7 +87,16 @@ def query_model(
         if not is_chat:
             raise ConfigurationError("--no-reasoning needs --chat")
         parameters["reasoning_effort"] = "none"
+    timeout_s = timeout_s or (BULK_TIMEOUT_S if input_path else DEFAULT_TIMEOUT_S)
     with options.create_client(urls, api_key, ca_file, timeout_s) as client:
+        if input_path and output_path:
+            from parallax_walk.serving.bulk_jobs import BulkJob, read_prompts
+
+            prompts, warn = read_prompts(input_path), functools.cache(print_warning)
+            job = BulkJob(client, prompts, output_path, is_chat, parameters, warn)
+            print_progress(job, job.answer_prompts(step, concurrency), len(prompts))
+            return print_summary(job, schema_path is not None, as_json)
+        assert prompt is not None
         if is_chat:
             answer = client.chat([{"role": "user", "content": prompt}], step=step, **parameters)
         else:
@@ -67,6 +108,37 @@ def query_model(
     typer.echo(f"[step {answer.step}, weights {answer.weights_hash[:12]}, {answer.url}]", err=True)
     if schema_path and answer.finish_reason == "length":
         raise ConfigurationError("the JSON is incomplete; raise --max-tokens, or bound the schema")
+
+
+def print_warning(message: str) -> None:
+    options.print_text(f"warning: {message}; retrying", err=True)
+
+
+def print_progress(job: "BulkJob", rows: Iterator[None], total_count: int) -> None:
+    """Update one line of a terminal, or add a line to a log every 10 s."""
+    start_time, is_terminal, printed_s = time.monotonic(), sys.stderr.isatty(), -math.inf
+    for new_count, _ in enumerate(rows, 1):
+        elapsed_s, remaining_count = time.monotonic() - start_time, total_count - job.row_count
+        if elapsed_s - printed_s >= (0.2 if is_terminal else 10) or not remaining_count:
+            printed_s = elapsed_s
+            remaining = timedelta(seconds=round(remaining_count * elapsed_s / new_count))
+            line = f"{job.row_count:,} of {total_count:,} prompts, {remaining} left"
+            ending = "    \r" if is_terminal and remaining_count else "\n"
+            typer.echo(line + ending, nl=False, err=True)
+
+
+def print_summary(job: "BulkJob", needs_whole_texts: bool, as_json: bool) -> None:
+    assert job.version is not None
+    counts = {"rows": job.row_count, "errors": job.error_count, "truncated": job.truncated_count}
+    if as_json:
+        options.print_json({"step": job.version[0], **counts})
+    else:
+        options.print_text(
+            f"{job.row_count:,} rows from step {job.version[0]}: {job.error_count:,} failed, "
+            f"{job.truncated_count:,} cut off at --max-tokens"
+        )
+    if job.error_count or (needs_whole_texts and job.truncated_count):
+        raise typer.Exit(1)
 
 
 def read_schema(path: Path) -> object:

@@ -65,11 +65,14 @@ class AdmissionControl:
             refusal_times[client_id] = now
             if not self.has_completions(client_id):
                 self._queued_clients.setdefault(client_id, self._admission_count)
-            message = (
-                f"this site is overloaded: {self._running_count} running completions fill "
-                f"api.target_latency_s = {self._target_latency_s:g}; retry, or use another site"
-            )
-            raise ApiError(503, "overloaded", message)
+            raise self.create_refusal()
+
+    def create_refusal(self) -> ApiError:
+        message = (
+            f"this site is overloaded: {self._running_count} running completions fill "
+            f"api.target_latency_s = {self._target_latency_s:g}; retry, or use another site"
+        )
+        return ApiError(503, "overloaded", message)
 
     def _expire_queued_clients(self, now: float) -> None:
         while self._queued_clients:

@@ -107,6 +107,7 @@ class Client:
         self._state_directory = Path(state_directory or get_default_state_directory())
         self._genesis_hash: str | None = None
         self._timeout_s = timeout_s
+        self._site_count = len(urls)
 
     def __enter__(self) -> Self:
         return self
@@ -335,10 +336,16 @@ class Client:
         except (TypeError, ValueError) as error:
             raise ConfigurationError(f"a parameter has no JSON encoding: {error}") from None
 
+        tried_urls: set[str] = set()
+
         def post_prompt(
             url: str, headers: Mapping[str, str], timeout_s: float
         ) -> tuple[int, Answer]:
             headers = {**headers, "Content-Type": "application/json"}
+            if self._site_count > 1 and url not in tried_urls:
+                # Wait in a site's queue only once no site has capacity.
+                headers["Prefer"] = "wait=0"
+            tried_urls.add(url)
             response = self._transport.send_request(url + route, body, headers, timeout_s=timeout_s)
             parsed = decode_json(response.data, AnswerBody)
             (choice,) = parsed.choices

@@ -1,5 +1,7 @@
 """The OpenAI-compatible endpoints."""
 
+import math
+import re
 import time
 import uuid
 from contextlib import ExitStack
@@ -113,6 +115,12 @@ def read_min_step_header(request: web.Request) -> int | None:
     return None if text is None else parse_natural_number(text, MIN_STEP_HEADER)
 
 
+def read_preferred_wait_s(request: web.Request) -> float:
+    """Read `Prefer: wait=SECONDS` of RFC 7240, which tells a server to ignore an invalid value."""
+    match = re.search(r"(?:^|,)\s*wait=([0-9]{1,9})\b", request.headers.get("Prefer", ""))
+    return int(match[1]) if match else math.inf
+
+
 class CompletionRoutes:
     def __init__(self, config: ApiConfig, backend: NodeBackend, reader: Reader) -> None:
         self._config = config
@@ -157,6 +165,7 @@ class CompletionRoutes:
         parsed = parse_completion_request(
             body, is_chat, read_min_step_header(request), token_limit, client_id=id(principal)
         )
+        max_wait_s = min(read_preferred_wait_s(request), self._config.inference_timeout_s)
         with principal.reserve_completions(len(parsed.generations)), ExitStack() as stack:
             await self._memory.wait_for_memory(
                 parsed.generations,
@@ -164,7 +173,7 @@ class CompletionRoutes:
                 self._config.inference_timeout_s,
             )
             stack.enter_context(self._memory.reserve_memory(parsed.generations))
-            async with self._reader.start_answer(parsed) as answer:
+            async with self._reader.start_answer(parsed, max_wait_s) as answer:
                 formatter = AnswerFormatter(parsed, answer, is_chat, get_connection(request))
                 logged.set_version(answer.version)
                 try:

@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncIterator, Sequence
-from contextlib import aclosing, asynccontextmanager
+from contextlib import ExitStack, aclosing, asynccontextmanager
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.api_config import ApiConfig
@@ -17,6 +17,7 @@ from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.completion_request import CompletionRequest
 from parallax_walk.serving.responses import ApiError
 from parallax_walk.serving.shared_loads import SharedLoads
+from parallax_walk.serving.waiting_requests import WaitingRequests
 from parallax_walk.workers.inference_client import InferenceClient
 
 WEIGHTS_CACHE_S = 10.0
@@ -77,10 +78,9 @@ class RunningAnswer:
         self._queue.put_nowait(error)
 
     def _start_choice(self, index: int, generation: GenerationRequest) -> asyncio.Task[None]:
-        admission = self._reader.admission
-        admission.add_completion(generation.client_id)
+        self._reader.admission.add_completion(generation.client_id)
         task = asyncio.create_task(self._generate_choice(index, generation))
-        task.add_done_callback(lambda _: admission.remove_completion(generation.client_id))
+        task.add_done_callback(lambda _: self._reader.end_completion(generation.client_id))
         return task
 
     async def _generate_choice(self, index: int, generation: GenerationRequest) -> None:
@@ -107,7 +107,7 @@ class Reader:
         self.last_token_time = -math.inf
         self._backend = backend
         self._answers: set[RunningAnswer] = set()
-        self._abort_error: Exception | None = None
+        self._waiting = WaitingRequests(self.admission)
         self._load_lock = asyncio.Lock()
         self._weights = SharedLoads(self._read_weights, WEIGHTS_CACHE_S)
 
@@ -134,7 +134,9 @@ class Reader:
         return version
 
     @asynccontextmanager
-    async def start_answer(self, request: CompletionRequest) -> AsyncIterator[RunningAnswer]:
+    async def start_answer(
+        self, request: CompletionRequest, max_wait_s: float
+    ) -> AsyncIterator[RunningAnswer]:
         """Return an answer whose version is safe to show to the reader.
 
         A read without `min_step` needs a quorum's confirmation. Inference starts on the newest
@@ -142,20 +144,23 @@ class Reader:
         """
         answer = None
         client_id = request.generations[0].client_id
+        await self._waiting.wait_for_capacity(client_id, max_wait_s)
         try:
             needs_quorum = request.min_step is None and request.pinned_step is None
-            if needs_quorum and (local_version := self._backend.get_version()):
-                self.admission.check_capacity(client_id)
-                answer = RunningAnswer(self, local_version, request.generations)
-            version = await self.resolve_version(request.min_step, request.pinned_step)
-            if answer is None or answer.version != version:
-                if answer is None:
-                    self.admission.check_capacity(client_id)
+            with ExitStack() as stack:
+                if needs_quorum and (local_version := self._backend.get_version()):
+                    answer = RunningAnswer(self, local_version, request.generations)
                 else:
-                    answer.cancel_tasks()
-                answer = RunningAnswer(self, version, request.generations)
-            if self._abort_error is not None:
-                raise self._abort_error
+                    # Holds the capacity until the version is known.
+                    self.admission.add_completion(client_id)
+                    stack.callback(self.end_completion, client_id)
+                version = await self.resolve_version(request.min_step, request.pinned_step)
+                if answer is None or answer.version != version:
+                    if answer is not None:
+                        answer.cancel_tasks()
+                    answer = RunningAnswer(self, version, request.generations)
+            if self._waiting.abort_error is not None:
+                raise self._waiting.abort_error
             self._answers.add(answer)
             yield answer
         finally:
@@ -163,9 +168,13 @@ class Reader:
                 self._answers.discard(answer)
                 answer.cancel_tasks()
 
+    def end_completion(self, client_id: int) -> None:
+        self.admission.remove_completion(client_id)
+        self._waiting.notify_waiters()
+
     def abort_answers(self, error: Exception) -> None:
         """Fail the running answers and all later ones with `error`."""
-        self._abort_error = error
+        self._waiting.abort_error = error
         for answer in self._answers:
             answer.abort_generation(error)
 

@@ -16,6 +16,7 @@ from parallax_walk.threads import THREAD_LIMIT_MESSAGE, call_with_timeout
 Result = TypeVar("Result")
 
 CONNECT_TIMEOUT_S = 3.0
+MAX_POOL_SIZE = 256
 RETRY_INTERVAL_S = 1.0
 RETRYABLE_STATUSES = (429, 503)
 
@@ -94,7 +95,7 @@ class Transport:
         self._create_pool = partial(
             urllib3.PoolManager,
             num_pools=len(urls),
-            maxsize=8,
+            maxsize=MAX_POOL_SIZE,
             retries=False,
             ca_certs=ca_file and str(ca_file),
         )

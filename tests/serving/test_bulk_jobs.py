@@ -1,0 +1,189 @@
+"""Requests that wait behind their own key, and `parallax query --input`."""
+
+import asyncio
+import json
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import pytest
+from openai import OpenAI
+from typer.testing import CliRunner
+
+from parallax_walk.cli.app import app
+from parallax_walk.errors import ConfigurationError, WorkerError
+from parallax_walk.serving import admission, bulk_jobs, waiting_requests
+from parallax_walk.serving.admission import AdmissionControl
+from parallax_walk.serving.bulk_jobs import Prompt, read_prompts
+from parallax_walk.serving.client import Client
+from parallax_walk.serving.responses import ApiError
+from parallax_walk.serving.waiting_requests import WaitingRequests
+from tests.serving.fakes import API_KEYS, create_weights, wait_until
+
+ANALYST = {"Authorization": "Bearer analyst-key"}
+
+
+@pytest.fixture
+def small_limit(monkeypatch):
+    monkeypatch.setattr(AdmissionControl, "record_chunk", lambda *_: None)
+    monkeypatch.setattr(admission, "INITIAL_LIMIT", 4)
+
+
+@pytest.mark.parametrize("model", ["parallax", "parallax@10"])
+def test_32_threads_lose_no_prompt_even_without_retries(start_server, small_limit, model):
+    server = start_server()
+    generate, running_counts = server.inference.generate, []
+
+    async def generate_slowly(weights, request):
+        async for chunk in generate(weights, request):
+            running_counts.append(server.inference.running_count)
+            await asyncio.sleep(0.01)
+            yield chunk
+
+    server.inference.generate = generate_slowly
+    create = OpenAI(base_url=f"{server.url}/v1", api_key="unused", max_retries=0).completions.create
+    with ThreadPoolExecutor(32) as executor:
+        answers = list(executor.map(lambda i: create(model=model, prompt=str(i)), range(96)))
+    assert [answer.choices[0].text for answer in answers] == [f"10:{i}" for i in range(96)]
+    assert max(running_counts) <= 4
+
+
+def test_waiting_job_holds_up_no_other_key_site_or_stop(start_server, small_limit):
+    server, other_server = start_server(keys=API_KEYS), start_server()
+    queues = server.server._reader._waiting._queues
+    with ThreadPoolExecutor(12) as executor:
+        job = [executor.submit(server.post_completion, ANALYST, prompt="hang") for _ in range(12)]
+        try:
+            wait_until(lambda: sum(queue.length for queue in list(queues.values())) == 8)
+            assert server.post_completion({"Authorization": "Bearer operator-key"}).status == 200
+            assert server.post_completion(ANALYST | {"Prefer": "wait=1"}).status == 503
+            answer = Client([server.url, other_server.url], "analyst-key").complete("a")
+            assert answer.url == other_server.url
+        finally:
+            server.close()
+    assert {item.result().json()["error"]["code"] for item in job} == {"node_unavailable"}
+
+
+@pytest.mark.parametrize(("interval_s", "is_refused"), [(0, False), (1, True), (6, False)])
+def test_only_repeated_timeouts_end_the_waiting(monkeypatch, small_limit, interval_s, is_refused):
+    clock = SimpleNamespace(now=100.0)
+    monkeypatch.setattr(waiting_requests, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    control = AdmissionControl(4.0)
+    for _ in range(4):
+        control.add_completion(0)
+
+    async def abandon_request(waiting):
+        """Return whether the request was refused first."""
+        task = asyncio.create_task(waiting.wait_for_capacity(0, 60))
+        await asyncio.sleep(0)
+        task.cancel()
+        return isinstance((await asyncio.gather(task, return_exceptions=True))[0], ApiError)
+
+    async def run_scenario():
+        waiting = WaitingRequests(control)
+        for _ in range(3):
+            clock.now += interval_s
+            assert not await abandon_request(waiting)
+        assert await abandon_request(waiting) == is_refused
+        clock.now += 11
+        assert not await abandon_request(waiting)
+
+    asyncio.run(run_scenario())
+
+
+def run_job(server, directory, *options):
+    paths = ["--input", str(directory / "in.txt"), "--output", str(directory / "out.jsonl")]
+    command = ["query", "--url", server.url, *paths, *options]
+    return CliRunner().invoke(app, command, catch_exceptions=False)
+
+
+def read_rows(directory):
+    return [json.loads(line) for line in (directory / "out.jsonl").read_text().splitlines()]
+
+
+@pytest.mark.parametrize("tail", [b"", b'{"r', b'{"row":8,"text":"10', b"\0" * 20])
+def test_interrupted_job_resumes_with_its_version(start_server, tmp_path, tail):
+    server, output_path = start_server(), tmp_path / "out.jsonl"
+    (tmp_path / "in.txt").write_text("".join(f"p{index}\n" for index in range(20)))
+    assert "20 of 20 prompts" in run_job(server, tmp_path).stderr
+    expected = output_path.read_bytes()
+    assert [row["text"] for row in read_rows(tmp_path)] == [f"10:p{index}" for index in range(20)]
+    output_path.write_bytes(b"".join(expected.splitlines(keepends=True)[:7]) + tail)
+    server.backend.weights[20] = create_weights(20)
+    server.inference.requests.clear()
+    assert json.loads(run_job(server, tmp_path, "--json").stdout)["rows"] == 20
+    assert output_path.read_bytes() == expected
+    assert len(server.inference.requests) == 1 + 13
+
+
+def test_other_jobs_output_is_left_alone(start_server, tmp_path):
+    server, output_path = start_server(), tmp_path / "out.jsonl"
+    (tmp_path / "in.txt").write_text("a\nb\n")
+    run_job(server, tmp_path)
+    answers = output_path.read_bytes()
+    for prompts, stored, options in [
+        ("a\nc\n", answers, []),
+        ("a\n", answers, []),
+        ("a\nb\n", answers, ["--chat"]),
+        ("a\nb\n", answers, ["--step", "9"]),
+        ("a\nb\n", b"my notes", []),
+    ]:
+        (tmp_path / "in.txt").write_text(prompts)
+        output_path.write_bytes(stored)
+        with pytest.raises(ConfigurationError, match=r"out\.jsonl"):
+            run_job(server, tmp_path, *options)
+        assert output_path.read_bytes() == stored
+
+
+def test_invalid_row_is_reported_and_an_outage_is_retried(start_server, tmp_path, monkeypatch):
+    monkeypatch.setattr(bulk_jobs, "RETRY_INTERVAL_S", 0)
+    monkeypatch.setattr("parallax_walk.serving.transport.RETRY_INTERVAL_S", 1000)
+    server, failures = start_server(), [WorkerError("the worker exited")] * 3
+    generate = server.inference.generate
+
+    def generate_after_failures(weights, request):
+        if request.prompt == "b" and failures:
+            raise failures.pop()
+        return generate(weights, request)
+
+    server.inference.generate = generate_after_failures
+    (tmp_path / "in.txt").write_text("a\ntoo long\nb\n")
+    with pytest.raises(ConfigurationError, match="max_completion_tokens"):
+        run_job(server, tmp_path, "--max-tokens", "5000")
+    result = run_job(server, tmp_path)
+    assert (result.exit_code, result.stderr.count("retrying")) == (1, 1)
+    assert [row.get("text") or row["error"] for row in read_rows(tmp_path)] == [
+        "10:a",
+        "the prompt exceeds the context length",
+        "10:b",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "expected"),
+    [
+        ("a.txt", "é\u2028 x\r\n\r\nb", [(None, "é\u2028 x"), (None, "b")]),
+        ("a.CSV", 'ID,Prompt,x\r\n007,"a,\r\n""b""",\r\n,,\r\n', [("007", 'a,\n"b"')]),
+        ("a.jsonl", '{"id": 7, "prompt": "a\\nb", "label": 1}\r\n\r\n', [(7, "a\nb")]),
+    ],
+)
+def test_files_are_read_as_users_save_them(tmp_path, name, text, expected):
+    (tmp_path / name).write_bytes(text.encode("utf-8-sig"))
+    assert read_prompts(tmp_path / name) == [Prompt(*item) for item in expected]
+
+
+@pytest.mark.parametrize(
+    ("name", "data", "message"),
+    [
+        ("a.xlsx", b"", "must be a .jsonl"),
+        ("a.txt", "a".encode("utf-16"), "not UTF-8"),
+        ("a.txt", b"\n", "has no prompt"),
+        ("a.csv", b"id;prompt\n1;a", "one column named prompt"),
+        ("a.csv", b"prompt\na\nb, c", "row 2: it has more columns"),
+        ("a.csv", b'prompt\n"a\nb', "row 1: unexpected end"),
+        ("a.jsonl", b'{"prompt": "a"}\n{"text": "b"}', "row 2: a row needs"),
+    ],
+)
+def test_ambiguous_file_is_refused(tmp_path, name, data, message):
+    (tmp_path / name).write_bytes(data)
+    with pytest.raises(ConfigurationError, match=message):
+        read_prompts(tmp_path / name)
