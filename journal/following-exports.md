@@ -37,3 +37,6 @@ log-probabilities agree. With the row order inverted on purpose, the tests of `l
 
 Three nodes trained SmolLM2-135M-Instruct for 25 steps. llama.cpp b9222 with a float32 base gave the node's 32 greedy tokens
 for 10 of 10 prompts, and for none without the adapter.
+
+With the built-in model and a version every 2.5 s, the follower was killed 17 times in 35 s, and one of its two sites once. It delivered all 28
+versions in order, 0.2 to 1.5 s after their publication (median 0.5 s). A reader of `latest` never found it incomplete.

@@ -6,13 +6,16 @@ import random
 import tempfile
 import threading
 import time
+from datetime import UTC, datetime
 from itertools import islice
 
 import msgspec
 import numpy as np
 import urllib3
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from parallax_walk.adapter.weights import Weights
+from parallax_walk.admin.certificates import create_ca_certificate, create_site_certificate
 from parallax_walk.config.api_config import ApiConfig, ApiKey
 from parallax_walk.config.manifest import Link, Manifest, Site, WalkSettings
 from parallax_walk.config.model import TrainingSettings
@@ -21,8 +24,10 @@ from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import ConfigurationError, ReadRefusedError, WorkerError
 from parallax_walk.inference.types import GenerationChunk
 from parallax_walk.model.spec import create_tiny_model_spec
+from parallax_walk.node.provenance import describe_privacy
 from parallax_walk.protocol.records import Holder, Kind, Visit, Voter, create_genesis_record
 from parallax_walk.protocol.versions import Version
+from parallax_walk.serving.model_card import ModelCard, SiteCredentials
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.serving.wire import hash_api_key
 from parallax_walk.status import NodeStatus, SiteStatus, VersionStatus
@@ -33,6 +38,8 @@ API_KEYS = (
     ApiKey("operators", hash_api_key("operator-key"), "operator"),
 )
 REGENERATION_INTERVAL = 500
+CA_KEY = Ed25519PrivateKey.generate()
+CA_CERTIFICATE = create_ca_certificate(CA_KEY)
 
 
 def create_weights(step):
@@ -146,6 +153,24 @@ class FakeBackend:
 
     async def load_weights(self, version):
         return self.weights[version.step]
+
+    def create_model_card(self, version):
+        return ModelCard(
+            *(
+                "test",
+                self.manifest.genesis.hash.hex(),
+                1,
+                version.step,
+                version.weights_hash.hex(),
+            ),
+            *(datetime.now(UTC), "s000", MODEL.name, None, describe_privacy(self.manifest)),
+            *(version.step, {"s001": 4 * version.step}, version.step),
+        )
+
+    def load_credentials(self):
+        key = Ed25519PrivateKey.generate()
+        certificate = create_site_certificate("s000", key.public_key(), CA_KEY, CA_CERTIFICATE)
+        return SiteCredentials(key, certificate)
 
     def create_record(self, slot):
         is_update = slot % REGENERATION_INTERVAL != 0

@@ -1,6 +1,7 @@
 """The analyst's commands with only the modules and dependencies of client/pyproject.toml."""
 
 import json
+import os
 import runpy
 import shutil
 import subprocess
@@ -10,6 +11,9 @@ from importlib import metadata
 from pathlib import Path
 
 from packaging.requirements import Requirement
+
+from parallax_walk.admin.certificates import encode_certificate
+from tests.serving.fakes import CA_CERTIFICATE
 
 ROOT = Path(__file__).parents[2]
 
@@ -36,16 +40,21 @@ def test_analyst_commands_work_and_others_name_the_distribution(start_server, tm
         link_distribution(Requirement(requirement), library_directory)
     module, function = project["scripts"]["parallax"].split(":")
     code = f"import sys; sys.path.append('lib'); import {module}; {module}.{function}()"
-    url = start_server().url
+    environment = os.environ | {"PARALLAX_URL": start_server().url}
 
     def run_command(*arguments):
-        command = [sys.executable, "-I", "-S", "-c", code, *arguments, "--json", "--url", url]
-        result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+        command = [sys.executable, "-I", "-S", "-c", code, *arguments, "--json"]
+        result = subprocess.run(
+            command, cwd=tmp_path, env=environment, capture_output=True, text=True
+        )
         assert result.stderr == ""
         return json.loads(result.stdout)
 
     assert run_command("query", "text")["text"] == "10:text"
     assert run_command("status")["site_id"] == "s000"
     assert [version["step"] for version in run_command("versions")] == [10]
-    assert (tmp_path / run_command("export")["directory"] / "adapter_model.safetensors").is_file()
+    directory = run_command("export")["directory"]
+    assert (tmp_path / directory / "adapter_model.safetensors").is_file()
+    (tmp_path / "ca.crt").write_bytes(encode_certificate(CA_CERTIFICATE))
+    assert run_command("verify", directory)["step"] == 10
     assert "need parallax-walk: run `pip install .`" in run_command("node")["error"]

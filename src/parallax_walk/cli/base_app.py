@@ -11,6 +11,7 @@ from typer.core import TyperGroup
 from parallax_walk.cli.export import export_version
 from parallax_walk.cli.query import query_model
 from parallax_walk.cli.status import show_status
+from parallax_walk.cli.verify import verify_directory
 from parallax_walk.cli.versions import list_versions
 from parallax_walk.errors import ParallaxError
 
@@ -44,6 +45,7 @@ def create_app(distribution: str, group_type: type[TyperGroup] = TyperGroup) -> 
     app.command("status")(show_status)
     app.command("versions")(list_versions)
     app.command("export")(export_version)
+    app.command("verify")(verify_directory)
     return app
 
 

@@ -7,17 +7,20 @@ from typing import Any, TypeVar
 import msgspec
 
 from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.keys import load_certificate, load_private_key
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.engine import reporting, timeouts
 from parallax_walk.engine.disk_queue import DiskBusyError
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.weights.cache import CachedWeights
-from parallax_walk.errors import ParallaxError, ReadRefusedError, StorageError
+from parallax_walk.errors import ConfigurationError, ParallaxError, ReadRefusedError, StorageError
+from parallax_walk.node import provenance
 from parallax_walk.node.asyncio_host import AsyncioHost
 from parallax_walk.node.certificate_monitor import CertificateMonitor
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.versions import Version
+from parallax_walk.serving.model_card import ModelCard, SiteCredentials
 from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 
 T = TypeVar("T")
@@ -40,6 +43,13 @@ class SiteBackend:
         self._site = site
         self._host = host
         self._certificates = CertificateMonitor(config)
+        self._config = config
+        self._provenance = provenance.Provenance(
+            site.replica,
+            host.disk.store.read_value(provenance.STORE_KEY),
+            self.get_manifest,
+            lambda: site.publisher.archive.versions,
+        )
 
     def get_manifest(self) -> Manifest:
         return self._site.context.manifest
@@ -126,6 +136,19 @@ class SiteBackend:
                 return entry
             await asyncio.sleep(timeouts.BUSY_TICK_S)
         return None
+
+    def create_model_card(self, version: Version) -> ModelCard:
+        return self._provenance.create_model_card(version, self._config.site_id)
+
+    def load_credentials(self) -> SiteCredentials:
+        key_file, certificate_file = self._config.key_file, self._config.certificate_file
+        try:
+            key, certificate = load_private_key(key_file), load_certificate(certificate_file)
+        except ConfigurationError as error:
+            raise StorageError(f"cannot sign the model card: {error}") from None
+        if certificate.public_key() != key.public_key():
+            raise StorageError(f"cannot sign the model card: {certificate_file} is for another key")
+        return SiteCredentials(key, certificate)
 
     async def store_weights(self, weights: Weights) -> None:
         site = self._site

@@ -6,6 +6,7 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import Version
+from parallax_walk.serving.model_card import ModelCard, SiteCredentials
 from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 
 
@@ -44,6 +45,11 @@ class NodeBackend(Protocol):
 
     async def load_weights(self, version: Version) -> Weights:
         """Return the verified weights of `version`, or raise ReadRefusedError."""
+
+    def create_model_card(self, version: Version) -> ModelCard: ...
+
+    def load_credentials(self) -> SiteCredentials:
+        """Read the site's key and certificate, or raise StorageError. Call it in a thread."""
 
     async def store_weights(self, weights: Weights) -> None:
         """Write the weights that the manifest orders to the disk, or raise StorageError."""

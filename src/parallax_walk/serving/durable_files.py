@@ -6,6 +6,7 @@ import os
 from pathlib import Path
 
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.serving.wire import CARD_FILE_NAME, PROVENANCE_FILE_NAME
 
 
 def sync_directory(directory: Path) -> None:
@@ -46,7 +47,8 @@ def move_new_directory(source: Path, destination: Path) -> Path:
             sync_directory(destination.parent)
             return destination
     existing_names = [name for name in names if (destination / name).exists()]
-    _, different, unreadable = filecmp.cmpfiles(source, destination, existing_names, shallow=False)
+    compared_names = set(existing_names) - {CARD_FILE_NAME, PROVENANCE_FILE_NAME}
+    _, different, unreadable = filecmp.cmpfiles(source, destination, compared_names, shallow=False)
     if different or unreadable:
         raise ConfigurationError(
             f"{destination} exists and differs in {', '.join(sorted(different + unreadable))}; "

@@ -7,7 +7,6 @@ import threading
 import weakref
 import zipfile
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import IO
 
@@ -34,6 +33,7 @@ from parallax_walk.serving.completion_request import check_pinned_step
 from parallax_walk.serving.completion_routes import read_min_step_header
 from parallax_walk.serving.connections import get_connection
 from parallax_walk.serving.download_slots import MAX_DOWNLOAD_COUNT, DownloadSlots
+from parallax_walk.serving.model_card import ModelCard, SiteCredentials, write_model_card
 from parallax_walk.serving.reads import Reader
 from parallax_walk.serving.responses import (
     build_json_response,
@@ -195,8 +195,11 @@ class VersionRoutes:
             await self._archive_semaphore.acquire()
         try:
             weights = await self._reader.load_weights(version)
+            card, load = self._backend.create_model_card(version), self._backend.load_credentials
             return Archive(
-                await self._throttle.run_job(partial(write_archive, name, weights, model))
+                await self._throttle.run_job(
+                    lambda: write_archive(name, weights, model, card, load())
+                )
             )
         except OSError as error:
             raise StorageError(f"cannot write the temporary archive: {error.strerror}") from None
@@ -204,12 +207,15 @@ class VersionRoutes:
             self._archive_semaphore.release()
 
 
-def write_archive(name: str, weights: Weights, model: ModelSpec) -> IO[bytes]:
+def write_archive(
+    name: str, weights: Weights, model: ModelSpec, card: ModelCard, credentials: SiteCredentials
+) -> IO[bytes]:
     """Return an unlinked zip file that holds the directory `name`."""
     archive = tempfile.TemporaryFile()  # noqa: SIM115
     with tempfile.TemporaryDirectory() as staging, zipfile.ZipFile(archive, "w") as writer:
         directory = Path(staging, name)
         write_peft_adapter(directory, weights, model)
+        write_model_card(directory, card, credentials)
         for path in sorted(directory.iterdir()):
             writer.write(path, f"{name}/{path.name}")
     archive.flush()

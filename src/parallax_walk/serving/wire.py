@@ -14,6 +14,8 @@ MIN_STEP_HEADER = "X-Parallax-Min-Step"
 STEP_HEADER = "X-Parallax-Step"
 GENESIS_HEADER = "X-Parallax-Genesis"
 MAX_LEDGER_PAGE_SIZE = 200
+# The files of an export that depend on the exporting site.
+CARD_FILE_NAME, PROVENANCE_FILE_NAME = "README.md", "provenance.json"
 
 
 class LedgerItem(msgspec.Struct, frozen=True):

@@ -1,0 +1,145 @@
+"""An export's model card, which the exporting site signs. See journal/provenance.md."""
+
+import hashlib
+from datetime import datetime
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from parallax_walk.errors import ConfigurationError, CorruptDataError
+from parallax_walk.serving.wire import CARD_FILE_NAME, PROVENANCE_FILE_NAME
+
+MAX_PROVENANCE_BYTES = 16 << 20
+_SIGNATURE_CONTEXT = b"parallax-walk model card\n"
+
+
+class PrivacyBound(msgspec.Struct, frozen=True):
+    """`epsilon` and `delta` are None if no bound holds, or the manifest cannot show one."""
+
+    epsilon: float | None
+    delta: float | None
+    statement: str
+
+
+class ModelCard(msgspec.Struct, frozen=True):
+    """Fields are only ever appended, with a default."""
+
+    consortium: str
+    genesis_hash: str
+    manifest_serial: int
+    step: int
+    weights_hash: str
+    # When the exporting site first knew of the version, or else the time of the export.
+    date: datetime
+    exported_by: str
+    base_model: str
+    base_model_revision: str | None
+    privacy: PrivacyBound
+    update_count: int
+    # Optimizer steps, up to `counted_through_step`. That is `step` or a later one.
+    training_steps_by_site: dict[str, int]
+    counted_through_step: int
+    # SHA-256 digests by file name.
+    files: dict[str, str] = {}
+
+
+class SiteCredentials(NamedTuple):
+    key: Ed25519PrivateKey
+    certificate: x509.Certificate
+
+
+class _Envelope(msgspec.Struct, frozen=True):
+    # The signature covers this text without insignificant whitespace.
+    card: msgspec.Raw
+    signature: bytes
+    certificate: str
+
+
+def write_model_card(directory: Path, card: ModelCard, credentials: SiteCredentials) -> None:
+    """Add the card to an exported `directory`, and sign all files in it."""
+    (directory / CARD_FILE_NAME).write_bytes(render_card(card).encode())
+    files = {path.name: _hash_file(path) for path in sorted(directory.iterdir())}
+    body = msgspec.json.encode(msgspec.structs.replace(card, files=files))
+    certificate = credentials.certificate.public_bytes(Encoding.PEM).decode()
+    signature = credentials.key.sign(_SIGNATURE_CONTEXT + body)
+    envelope = msgspec.json.encode(_Envelope(msgspec.Raw(body), signature, certificate))
+    (directory / PROVENANCE_FILE_NAME).write_bytes(msgspec.json.format(envelope) + b"\n")
+
+
+def verify_export(directory: Path, ca_path: Path) -> ModelCard:
+    """Return the card if a site of the CA signed it and its files are unchanged."""
+    path = directory / PROVENANCE_FILE_NAME
+    if not path.is_file() or path.stat().st_size > MAX_PROVENANCE_BYTES:
+        raise ConfigurationError(f"{directory} is not an export with a {PROVENANCE_FILE_NAME}")
+    try:
+        ca_certificate = x509.load_pem_x509_certificate(ca_path.read_bytes())
+    except ValueError:
+        raise ConfigurationError(f"{ca_path} is not a PEM certificate") from None
+    try:
+        envelope = msgspec.json.decode(path.read_text("utf-8-sig"), type=_Envelope)
+        body = msgspec.json.format(bytes(envelope.card), indent=-1)
+        card = msgspec.json.decode(body, type=ModelCard)
+        certificate = x509.load_pem_x509_certificate(envelope.certificate.encode())
+    except (msgspec.DecodeError, ValueError, RecursionError, x509.InvalidVersion) as error:
+        raise CorruptDataError(f"{path} is damaged: {error}") from None
+    try:
+        certificate.verify_directly_issued_by(ca_certificate)
+    except (InvalidSignature, UnsupportedAlgorithm, ValueError, TypeError):
+        raise CorruptDataError(
+            f"{path} is not from a site of the consortium of {ca_path}"
+        ) from None
+    key, names = certificate.public_key(), [item.value for item in certificate.subject]
+    try:
+        if not isinstance(key, Ed25519PublicKey) or card.exported_by not in names:
+            raise InvalidSignature
+        key.verify(envelope.signature, _SIGNATURE_CONTEXT + body)
+    except InvalidSignature:
+        raise CorruptDataError(f"{path} was changed after a site signed it") from None
+    actual_paths = {item.name: item for item in directory.iterdir() if item.is_file()}
+    for name, digest in card.files.items():
+        if name not in actual_paths or _hash_file(actual_paths[name]) != digest:
+            raise CorruptDataError(
+                f"{directory / name} is missing, or was changed after the export"
+            )
+    return card
+
+
+def list_facts(card: ModelCard) -> list[tuple[str, str]]:
+    site_count = sum(map(bool, card.training_steps_by_site.values()))
+    return [
+        ("Consortium", f"{card.consortium}, genesis {card.genesis_hash}"),
+        ("Step", str(card.step)),
+        ("Weights hash", card.weights_hash),
+        ("Date", f"{card.date:%Y-%m-%d %H:%M} UTC or earlier"),
+        ("Base model", " at ".join(filter(None, [card.base_model, card.base_model_revision]))),
+        ("Updates", f"{card.update_count:,}, from at most {site_count:,} sites"),
+        ("Privacy", card.privacy.statement),
+        ("Exported by", f"{card.exported_by}, under manifest {card.manifest_serial}"),
+    ]
+
+
+def render_card(card: ModelCard) -> str:
+    """Return Markdown with the front matter that model hubs read."""
+    bound = "These include steps that a rollback discarded."
+    if card.counted_through_step > card.step:
+        bound += f" They are upper bounds, counted through step {card.counted_through_step}."
+    base_model = msgspec.json.encode(card.base_model).decode()
+    lines = [
+        f"---\nbase_model: {base_model}\nlibrary_name: peft\n---\n",
+        f"# LoRA adapter of {card.consortium}, step {card.step}\n",
+        *(f"- **{name}:** {value}" for name, value in list_facts(card)),
+        "\nCheck these files with `parallax verify DIRECTORY --ca ca.crt`.\n",
+        f"## Training steps by site\n\n{bound}\n\n| Site | Optimizer steps |\n|---|---|",
+        *(f"| {site} | {count} |" for site, count in card.training_steps_by_site.items()),
+    ]
+    return "\n".join(lines) + "\n"
+
+
+def _hash_file(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
