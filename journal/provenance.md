@@ -2,7 +2,7 @@
 
 ## Problem
 
-An exported directory did not say where it came from. The ledger could, but a site keeps 500,000 slots, which is 14 hours at ten updates a second.
+An exported directory did not say where it came from. The ledger could, but a site keeps only its newest slots, and 500,000 are 14 hours at ten updates a second.
 
 ## What vouches for the card
 

@@ -28,7 +28,9 @@ def time_query(client, model, prompt, max_tokens):
 
 
 def run_job(arguments, thread_count):
-    client = OpenAI(base_url=f"{arguments.url}/v1", api_key=arguments.key)
+    client = OpenAI(
+        base_url=f"{arguments.url}/v1", api_key=arguments.key, timeout=arguments.timeout_s
+    )
     prompts = [" ".join(random.choices(WORDS, k=arguments.words)) for _ in range(arguments.prompts)]
     start_time, others = time.monotonic(), []
     with ThreadPoolExecutor(thread_count) as executor:
@@ -63,6 +65,7 @@ if __name__ == "__main__":
     parser.add_argument("--prompts", type=int, default=1000)
     parser.add_argument("--words", type=int, default=8)
     parser.add_argument("--max-tokens", type=int, default=16)
+    parser.add_argument("--timeout-s", type=float, default=600)
     parser.add_argument("--threads", type=int, nargs="+", default=[32])
     arguments = parser.parse_args()
     for thread_count in arguments.threads:

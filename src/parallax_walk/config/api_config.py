@@ -21,9 +21,24 @@ class ApiKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     expires_at: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
 
 
+class OidcConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An issuer whose bearer tokens the API accepts, and the values that grant each role."""
+
+    issuer: str
+    audience: Annotated[str, msgspec.Meta(min_length=1)]
+    roles_claim: str = "roles"
+    analyst_roles: tuple[str, ...] = ("parallax-analyst",)
+    download_roles: tuple[str, ...] = ("parallax-download",)
+    operator_roles: tuple[str, ...] = ("parallax-operator",)
+    # The access log records it before the token's subject.
+    name_claim: str = "preferred_username"
+    ca_file: str | None = None
+    proxy_url: str | None = None
+
+
 class ApiConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     listen_address: str = "127.0.0.1:8400"
-    # Without keys, `listen_address` must be a loopback address.
+    # Without keys or `oidc`, `listen_address` must be a loopback address.
     keys: tuple[ApiKey, ...] = ()
     tls_certificate_file: str | None = None
     tls_key_file: str | None = None
@@ -43,3 +58,4 @@ class ApiConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     target_latency_s: PositiveFloat = 4.0
     # Longest wait for the next token. It includes loading the base model.
     inference_timeout_s: PositiveFloat = 600.0
+    oidc: OidcConfig | None = None

@@ -1,27 +1,26 @@
 """Authentication and per-key limits."""
 
 import asyncio
-import ipaddress
 import logging
 import os
 import pwd
 import time
 import weakref
+from collections import defaultdict
 from collections.abc import Iterator, MutableMapping
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
-from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from aiohttp import web
 
-from parallax_walk.config.api_config import ApiConfig, ApiKey, Role
+from parallax_walk.config.api_config import ApiConfig, ApiKey
 from parallax_walk.config.loading import load_api_keys
 from parallax_walk.config.reloading import ReloadedValue
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.serving.local_users import Address, find_socket_owner
+from parallax_walk.serving.identity import Identity
+from parallax_walk.serving.local_users import Address, find_socket_owner, is_loopback_host
 from parallax_walk.serving.responses import ApiError
 from parallax_walk.serving.wire import hash_api_key
 
@@ -31,27 +30,10 @@ logger = logging.getLogger(__name__)
 KEY_CHECK_INTERVAL_S = 1.0
 
 
-@dataclass(frozen=True)
-class Identity:
-    """Who sent a request. `name` is what the access log records."""
-
-    name: str
-    role: Role
-    can_download: bool = False
-    expires_at: datetime | None = None
-
-    def check_expiry(self) -> None:
-        if self.expires_at is not None and datetime.now(UTC) >= self.expires_at:
-            message = f"the API key expired at {self.expires_at}; ask the operator for a new one"
-            raise ApiError(401, "expired_api_key", message)
-
-
 class Principal:
-    """One API key, with its token bucket and its count of running completions."""
+    """The token bucket and the running completions of one API key, or one user of the issuer."""
 
-    def __init__(self, identity: Identity | None, config: ApiConfig) -> None:
-        # None for the local users of a node without keys, who share one principal.
-        self.identity = identity
+    def __init__(self, config: ApiConfig) -> None:
         self._rate = config.max_requests_per_s
         self._max_running_count = config.max_concurrent_completions
         self._running_count = 0
@@ -83,6 +65,7 @@ class Principal:
 
 
 PRINCIPAL_KEY = web.RequestKey("principal", Principal)
+IDENTITY_KEY = web.RequestKey("identity", Identity)
 
 
 class Authenticator:
@@ -90,10 +73,17 @@ class Authenticator:
 
     def __init__(self, config: ApiConfig, source_file: str | None) -> None:
         self._config = config
-        self._principals: dict[str, Principal] = {}
-        self._local_principal = Principal(None, config)
+        # By the digest of a key.
+        self._identities: dict[str, Identity] = {}
+        # By the digest of a key, or by a token's subject. A key that stays keeps its limits.
+        self._principals: dict[tuple[str, str], Principal] = defaultdict(lambda: Principal(config))
         self._local_identities: MutableMapping[object, Identity] = weakref.WeakKeyDictionary()
-        self._requires_key = False
+        self._tokens = None
+        if config.oidc is not None:
+            from parallax_walk.serving.oidc import TokenVerifier
+
+            self._tokens = TokenVerifier(config.oidc)
+        self._requires_key = config.oidc is not None
         self._has_load_error = False
         self._checked_at = time.monotonic()
         self._set_keys(config.keys)
@@ -102,27 +92,33 @@ class Authenticator:
             self._keys = ReloadedValue([source_file], partial(self._load_keys, Path(source_file)))
 
     async def authenticate_request(self, request: web.Request) -> Principal:
+        """Set IDENTITY_KEY, except for the local users of a node without keys."""
         await self._reload_keys()
         if not self._requires_key:
             check_local_request(request)
-            return self._local_principal
+            return self._principals["local", ""]
         if self._has_load_error:
             # The edit that broke the file may have removed this request's key.
             message = "this site cannot load api.keys; its operator can run `parallax doctor`"
             raise ApiError(503, "node_unavailable", message)
-        scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
-        principal = self._principals.get(hash_api_key(api_key.strip()))
-        if scheme.lower() != "bearer" or principal is None:
-            message = (
-                "the API key is missing or unknown; send it as 'Authorization: Bearer KEY', "
-                "or set PARALLAX_API_KEY for the parallax command"
-            )
-            raise ApiError(401, "invalid_api_key", message)
-        return principal
+        scheme, _, credential = request.headers.get("Authorization", "").partition(" ")
+        credential = credential.strip()
+        if scheme.lower() == "bearer":
+            if (digest := hash_api_key(credential)) in self._identities:
+                request[IDENTITY_KEY] = self._identities[digest]
+                return self._principals["key", digest]
+            if self._tokens is not None and credential.count(".") == 2:
+                subject, request[IDENTITY_KEY] = await self._tokens.verify_token(credential)
+                return self._principals["token", subject]
+        message = (
+            "the API key is missing or unknown; send it as 'Authorization: Bearer KEY', "
+            "or set PARALLAX_API_KEY for the parallax command"
+        )
+        raise ApiError(401, "invalid_api_key", message)
 
     async def get_identity(self, request: web.Request) -> Identity:
         """Without keys, only the node's own user and root are operators."""
-        if identity := request[PRINCIPAL_KEY].identity:
+        if identity := request.get(IDENTITY_KEY):
             return identity
         if (transport := request.transport) is None:
             raise ConnectionResetError
@@ -153,13 +149,12 @@ class Authenticator:
         return keys
 
     def _set_keys(self, keys: tuple[ApiKey, ...]) -> None:
-        """A key that stays keeps its principal, and so its limits."""
-        previous, self._principals = self._principals, {}
-        for key in keys:
-            principal = previous.get(key.sha256) or Principal(None, self._config)
-            name = f"key:{key.name}#{key.sha256[:8]}"
-            principal.identity = Identity(name, key.role, key.can_download, key.expires_at)
-            self._principals[key.sha256] = principal
+        self._identities = {
+            key.sha256: Identity(
+                f"key:{key.name}#{key.sha256[:8]}", key.role, key.can_download, key.expires_at
+            )
+            for key in keys
+        }
         self._requires_key |= bool(keys)
 
 
@@ -169,13 +164,6 @@ def identify_local_user(address: Address, remote_address: Address) -> Identity:
     with suppress(KeyError):
         name = name if user_id is None else pwd.getpwuid(user_id).pw_name
     return Identity(f"user:{name}", "operator" if user_id in (0, os.geteuid()) else "analyst")
-
-
-def is_loopback_host(host: str) -> bool:
-    try:
-        return host == "localhost" or ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return False
 
 
 def check_local_request(request: web.Request) -> None:

@@ -8,17 +8,17 @@ from parallax_walk.config.addresses import parse_address
 from parallax_walk.config.api_config import ApiConfig
 from parallax_walk.config.reloading import ReloadedValue
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.serving.access import is_loopback_host
+from parallax_walk.serving.local_users import is_loopback_host
 
 logger = logging.getLogger(__name__)
 
 
 def parse_listen_address(config: ApiConfig) -> tuple[str, int]:
     host, port = parse_address(config.listen_address)
-    if not config.keys and not is_loopback_host(host):
+    if not (config.keys or config.oidc) and not is_loopback_host(host):
         raise ConfigurationError(
             f"api.listen_address {config.listen_address} is not a loopback address, so api.keys "
-            "is required; create a key with `parallax api-key NAME`"
+            "or api.oidc is required; create a key with `parallax api-key NAME`"
         )
     if not (is_loopback_host(host) or config.tls_certificate_file or config.behind_tls_proxy):
         raise ConfigurationError(

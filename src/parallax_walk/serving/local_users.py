@@ -1,4 +1,4 @@
-"""Finds the user at the other end of a loopback connection."""
+"""Recognizes loopback addresses, and finds the user at the other end of such a connection."""
 
 import ipaddress
 import socket
@@ -13,6 +13,13 @@ Address = tuple[Any, ...]
 _NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST = 4, 20, 1
 _REQUEST = struct.Struct("=IHH8xBB2xi4s16s16s4xq")
 _REPLY = struct.Struct("=4xH14x4s56xII")
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return host == "localhost" or ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return False
 
 
 def find_socket_owner(address: Address, remote_address: Address) -> int | None:

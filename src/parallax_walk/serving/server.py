@@ -11,7 +11,7 @@ from aiohttp.typedefs import Handler
 
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.serving.access import PRINCIPAL_KEY, Authenticator
+from parallax_walk.serving.access import IDENTITY_KEY, PRINCIPAL_KEY, Authenticator
 from parallax_walk.serving.access_log import LOGGED_KEY, AccessLog, LoggedRequest
 from parallax_walk.serving.admin_routes import AdminRoutes
 from parallax_walk.serving.backend import NodeBackend
@@ -39,6 +39,8 @@ Access = Literal["public", "analyst", "query", "download", "operator"]
 SHUTDOWN_TIMEOUT_S = 2.0
 KEEPALIVE_TIMEOUT_S = 75.0
 CLIENT_CLOSED_STATUS = 499
+# A token that lists many groups exceeds the default of 8 kB.
+MAX_HEADER_BYTES = 16 * 1024
 SECURITY_HEADERS = {
     "Cache-Control": "no-store",
     "Content-Security-Policy": (
@@ -76,6 +78,7 @@ class ApiServer:
             self._build_application(),
             access_log=None,
             logger=protocol_logger,
+            max_field_size=MAX_HEADER_BYTES,
             auto_decompress=False,
             handler_cancellation=True,
             keepalive_timeout=KEEPALIVE_TIMEOUT_S,
@@ -202,23 +205,15 @@ class ApiServer:
 
     async def _authorize_request(self, request: web.Request, access: Access) -> None:
         principal = request[PRINCIPAL_KEY] = await self._authenticator.authenticate_request(request)
-        identity = principal.identity
+        identity = request.get(IDENTITY_KEY)
         if access != "analyst":
             identity = await self._authenticator.get_identity(request)
         if identity is not None:
             request[LOGGED_KEY].record.identity = identity.name
-            identity.check_expiry()
+            identity.check_access(access)
         connection = get_connection(request)
         connection.client, connection.is_authenticated = principal, True
         principal.count_request()
-        if identity is not None and identity.role != "operator":
-            local_users = "at a node without api.keys, the node's own user or root"
-            if access == "operator":
-                message = f"{request.path} needs a key with role operator or, {local_users}"
-                raise ApiError(403, "role_required", message)
-            if access == "download" and not identity.can_download:
-                message = f"a download needs a key with can_download = true or, {local_users}"
-                raise ApiError(403, "download_forbidden", message)
         genesis_hash = self._backend.get_manifest().genesis.hash.hex()
         if request.headers.get(GENESIS_HEADER, genesis_hash) != genesis_hash:
             message = f"this site belongs to another consortium, with genesis {genesis_hash}"
