@@ -236,6 +236,10 @@ def _check_api(config: NodeConfig) -> Check | str:
     _check_writable_directory(Path(api.access_log_directory))
     scheme = "http" if create_tls_context(api) is None else "https"
     detail = f"{scheme}://{api.listen_address}, {len(api.keys)} API keys"
+    if api.oidc is not None:
+        from parallax_walk.serving.oidc import fetch_signing_keys
+
+        detail += f", {len(fetch_signing_keys(api.oidc))} signing keys of {api.oidc.issuer}"
     if api.tls_certificate_file is None:
         return detail
     certificate = load_certificate(api.tls_certificate_file)
