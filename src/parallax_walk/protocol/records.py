@@ -204,7 +204,8 @@ class Payload(Extensible, frozen=True):
     review: Review = Review()
     # A running estimate of the time from one update to the next.
     typical_interval_ms: int = 0
-    # The cryptographic and the linear hash of a version's weights, until the next update.
+    # The cryptographic and the linear hash of a version that release 0.5.0 staged under lookahead,
+    # until the next update.
     version_hashes: tuple[bytes, bytes] | None = None
     # Ignored. Release 0.5.0 summed the ages beyond the lookahead depth in this position.
     excess_age: int = 0

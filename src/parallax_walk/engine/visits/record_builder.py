@@ -6,10 +6,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.versions.publisher import Publisher, VersionFields, get_version_fields
+from parallax_walk.engine.versions.publisher import Publisher, get_version_fields
 from parallax_walk.engine.visits.committee import CommitteeFields, plan_committee
 from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.protocol.chain import Chain
@@ -21,7 +20,6 @@ from parallax_walk.protocol.records import (
     Visit,
 )
 from parallax_walk.protocol.reservation_table import select_batch_id
-from parallax_walk.protocol.versions import Version
 from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
 from parallax_walk.walk.view import UNSTABLE_DELAY_S
 
@@ -41,8 +39,6 @@ class RecordBuilder:
         self._parent_time = parent_time
         self._context = context
         self._publisher = publisher
-        # Set by a turn whose early update is to be staged.
-        self.version_hashes: tuple[bytes, bytes] | None = None
 
     def create_entry(
         self,
@@ -64,18 +60,15 @@ class RecordBuilder:
         if visit is not None:
             interval_ms = walk_time_ms - parent.walk_time_ms
             changes["typical_interval_ms"] = _estimate_interval_ms(parent, interval_ms)
-            changes["version_hashes"] = self.version_hashes
+            changes["version_hashes"] = None
         current = parent.create_version(walk_time_ms)
-        if update is not None and kind is Kind.MEMBERSHIP:
-            current = replace(current, weights_hash=update.weights_hash)
-            changes["version_hashes"] = update.weights_hash, parent.weights_hash
-        elif update is not None and update.diff is not None:
+        if update is not None and update.diff is not None:
             current = replace(current, step=parent.step + 1, weights_hash=update.weights_hash)
             changes["diff_size"] = len(update.diff)
         if kind is Kind.ROLLBACK:
             changes |= self._publisher.choose_rollback_versions(parent, current)._asdict()
         else:
-            changes |= self._choose_versions(parent, current)._asdict()
+            changes |= self._publisher.choose_versions(parent, current)._asdict()
         has_lookahead = context.manifest.training.get_lookahead_depth(parent.update_count) > 0
         size = 0 if has_lookahead else changes.get("diff_size", parent.diff_size)
         path = context.network.get_path(receiver, size)
@@ -101,23 +94,11 @@ class RecordBuilder:
             **changes,
         )
 
-    def is_version_due(self, parent: Record, delay_ms: int) -> bool:
-        """Return whether an update of `parent` would have been staged `delay_ms` ago."""
-        current = parent.create_version(self._get_walk_time_ms(parent) - delay_ms)
-        current = replace(current, step=parent.step + 1, weights_hash=b"")
-        return self._publisher.choose_versions(parent, current).staged is current
-
-    def needs_renaming(self, parent: Record) -> bool:
-        """Return whether the weights of `parent` are due as a version, but have a linear hash."""
-        current = self._get_version(parent)
-        return is_linear_hash(current.weights_hash) and (
-            self._publisher.choose_versions(parent, current).staged is current
-        )
-
     def has_pending_change(self, chain: Chain) -> bool:
         """Return whether an idle walk needs a record to publish or to change the committee."""
         parent = chain.tail
-        if self._choose_versions(parent, self._get_version(parent)) != get_version_fields(parent):
+        current = parent.create_version(self._get_walk_time_ms(parent))
+        if self._publisher.choose_versions(parent, current) != get_version_fields(parent):
             return True
         return self.needs_other_acceptors(chain) or self._context.upgrades.is_activation_due(chain)
 
@@ -126,15 +107,6 @@ class RecordBuilder:
             return True
         walk = decode_walk_state(chain.entries[-1].walk_state)
         return self._plan_committee(chain, walk).next_acceptors is not None
-
-    def _choose_versions(self, parent: Record, current: Version) -> VersionFields:
-        """A version waits for a record that names its weights by their cryptographic hash."""
-        fields = self._publisher.choose_versions(parent, current)
-        is_postponed = fields.staged is current and is_linear_hash(current.weights_hash)
-        return get_version_fields(parent) if is_postponed else fields
-
-    def _get_version(self, parent: Record) -> Version:
-        return parent.create_version(self._get_walk_time_ms(parent))
 
     def _get_walk_time_ms(self, parent: Record) -> int:
         return parent.walk_time_ms + round(1000 * (self._context.get_time() - self._parent_time))

@@ -9,13 +9,14 @@ from functools import partial
 from msgspec.structs import replace
 
 from parallax_walk.adapter.codec import encode_weights
+from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine import events, pacing, timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.delays import DelayMeter
-from parallax_walk.engine.visits.early_update import EarlyUpdate
+from parallax_walk.engine.visits.early_update import EarlyUpdate, get_linear_hash
 from parallax_walk.engine.visits.early_visit import EarlyVisit
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.visits.lookahead import Lookahead
@@ -112,6 +113,7 @@ class Turn:
         self._has_version_timed_out = False
         # When the turn began to need its early visit, and when it will pass without one.
         self._needed_at = self._poll_at = math.inf
+        self._requested_at = math.inf
         self._planned_view: NetworkView | None = None
         self._planned_walk: WalkState | None = None
 
@@ -197,13 +199,7 @@ class Turn:
         return Handoff(entry, walk.route, outcome.update)
 
     def _choose_idle_work(self, chain: Chain, is_record_due: bool = False) -> None:
-        parent = self.parent
-        if self._builder.needs_renaming(parent) and (
-            base := self._weights.get(parent.weights_hash)
-        ):
-            weights = base.weights.name_cryptographically()
-            self._replace_weights(weights, base, Outcome(Kind.MEMBERSHIP))
-        elif is_record_due or self._builder.has_pending_change(chain):
+        if is_record_due or self._builder.has_pending_change(chain):
             self._outcome = Outcome(Kind.MEMBERSHIP)
 
     def _record_times(self, walk: WalkState, outcome: Outcome) -> WalkState:
@@ -225,15 +221,16 @@ class Turn:
         """Return the weights once they have arrived. Fail if they stop coming."""
         context, parent = self._context, self.parent
         entry = self._weights.require_tail("token", self._chain, TOKEN_PRIORITY)
+        self._requested_at = requested_at = min(self._requested_at, context.get_time())
         if entry is None:
             transfer_s = self._weights.get_stall_timeout_s()
             timeout_s = 3 * transfer_s
             if parent.author not in context.topology.get_view().reachable:
                 timeout_s = timeouts.STOPPED_AUTHOR_TIMEOUT_S
-            progress_at = max(self.received_at, self._weights.get_progress_time())
+            progress_at = max(requested_at, self._weights.get_progress_time())
             # Bytes that keep arriving and never amount to the weights must not hold the token.
             max_wait_s = timeouts.MAX_WAIT_TRANSFER_COUNT * transfer_s
-            if context.get_time() - min(progress_at, self.received_at + max_wait_s) > timeout_s:
+            if context.get_time() - min(progress_at, requested_at + max_wait_s) > timeout_s:
                 self.failure = MISSING_WEIGHTS_MESSAGE
         return entry
 
@@ -256,6 +253,8 @@ class Turn:
         """Append the result of this site's early visit, wait briefly for it, or pass."""
         lookahead, now = self._lookahead, self._context.get_time()
         visit, self._needed_at = lookahead.require_visit(chain), min(self._needed_at, now)
+        if not is_linear_hash(get_linear_hash(self.parent)):
+            self._weights.require_tail("token", chain, TOKEN_PRIORITY)
         if visit is None:
             self._wait_or_pass(min(lookahead.idle_since, self._needed_at), is_started=False)
             return
@@ -289,25 +288,21 @@ class Turn:
             context.host.clock.call_later(pass_at - now + TIMER_MARGIN_S, context.request_poll)
 
     def _use_early_update(self, visit: EarlyVisit, early: EarlyUpdate) -> None:
-        """Only a version and a change of the grid wait for the parent's weights."""
+        """The parent's weights are needed only if they have no linear hash on a matching grid."""
         context, parent = self._context, self.parent
         if context.manifest.training.privacy.enabled:
             early = early.refine_grid(parent)
-        is_version = self._builder.is_version_due(parent, 0)
         child: ChildWeights | None
-        if is_version or (child := early.attach_to_record(parent)) is None:
+        if (child := early.attach_to_record(parent)) is None:
             if (base := self._get_parent_weights()) is None:
                 return
             early = early.refine_to_grid(base.weights.grid_step)
             try:
-                child, version = early.apply_to_weights(base.weights)
+                child = early.apply_to_weights(base.weights)
             except ParallaxError as error:
                 self._lookahead.release_visit()
                 self._fail_visit(error)
                 return
-            if is_version:
-                self._builder.version_hashes = version.weights_hash, child.weights_hash
-                child = version
         assert early.visit.ancestor is not None
         count = max(0, parent.step - visit.ancestor.step - visit.max_age)
         ancestor = replace(early.visit.ancestor, overtaken_count=count, pass_count=visit.pass_count)
