@@ -79,8 +79,8 @@ def test_exclusion_doubles_while_the_fault_returns():
     for factor in (1, 2, 4):
         backoff.record_fault("a bit flipped")
         now += factor * MIN_FAULT_EXCLUSION_S - 1
-        assert backoff.is_suspended
+        assert backoff.is_excluded_for_fault
         now += 1
-        assert not backoff.is_suspended and backoff.fault
-        backoff.record_success(now)
+        assert not backoff.is_excluded_for_fault and backoff.fault
+        backoff.record_success()
         assert backoff.fault is None

@@ -29,6 +29,7 @@ from parallax_walk.protocol.records import (
     LedgerRow,
     MemberList,
     Signature,
+    Visit,
     Voter,
     create_genesis_record,
     encode_vote,
@@ -46,7 +47,7 @@ class Cluster:
     def __init__(self):
         self.formatter, self.entries = Formatter(), {}
         self.packets, self.lines = [], {}
-        self.shows_heartbeats = False
+        self.shows_heartbeats = self.has_lookahead = False
         self._ids = count(1)
 
     @property
@@ -148,6 +149,10 @@ class Cluster:
     def run_show_heartbeats(self):
         self.shows_heartbeats = True
 
+    def run_use_lookahead(self):
+        """Stage all diffs, send only two entries in a proposal, and vote in batches of four."""
+        self.has_lookahead = True
+
     def run_create_recovery(self, name, parent, committee="s0-s6"):
         record = self.entries[parent].record
         changes = self._parse_changes(name, record, next="none", committee=committee)
@@ -240,6 +245,9 @@ class Cluster:
         changes = self._parse_changes(name, record, **options)
         if kind == "update":
             changes["weights_hash"] = name.encode()
+        if self.has_lookahead:
+            visit = Visit(0, 1, 1, 0.0, None, None, diff_hash=b"diff")
+            changes |= {"visit": visit, "typical_interval_ms": 25}
         witnessed = site.state.witnessed
         changes["memberships"] = plan_memberships(
             record, witnessed, self.member_list, self.members, self.members
@@ -299,8 +307,12 @@ class Cluster:
     def run_site_close_survey(self, site, id="1"):
         site.apply_input(inputs.CloseSurvey(int(id)))
 
-    def run_site_witness(self, site):
-        site.apply_input(inputs.StartWitnessRound(next(self._ids), site.state.committed))
+    def run_site_repeat_votes(self, site):
+        site.apply_input(inputs.RepeatVotes(site.collector))
+
+    def run_site_witness(self, site, keepers="0"):
+        committed = site.state.committed
+        site.apply_input(inputs.StartWitnessRound(next(self._ids), committed, int(keepers)))
 
     def run_site_assume_witnessed(self, site):
         """Stands for a round that a trace about something else leaves out."""
@@ -376,7 +388,9 @@ class Cluster:
         site.send(parse_sites(destinations), ForkProof(fork))
 
     def send_proposal(self, origin, proposal, is_repeat):
-        holder = proposal.chain.tail.next_holder
+        holder, slot = proposal.chain.tail.next_holder, proposal.chain.tail.slot
+        if self.has_lookahead:
+            proposal = replace(proposal, chain=proposal.chain.keep_slots(slot - 1, slot))
         sites = {voter.site for voter in proposal.chain.get_voters()} | {origin}
         for site in sorted(sites | {holder.site} if holder else sites):
             self.packets.append((site, inputs.ReceiveProposal(origin, proposal, is_repeat)))

@@ -26,6 +26,7 @@ def copy_value(value):
 
 def check_state(state):
     assert state.committed == state.acceptor.chain.get_prefix(1)
+    assert not state.acceptor.chain.has_gap
     assert state.latest.chain.anchor == state.anchor
     assert state.latest.rank >= state.acceptor.accepted.rank
     assert all(entry.record.hash in state.uncommitted for entry in state.latest.chain.entries[1:])
@@ -57,6 +58,7 @@ class Site:
         # While False, durable outputs wait, and a restart loses the changes.
         self.finishes_writes = True
         self.stores_weights = self.stores_diffs = self.expects_saves = True
+        self.collector, self.is_batching = None, False
         self.process = Process(1, state.identity.voter_id)
         self.read_ids, self.unwritten_rows, self.waiting_outputs = [], [], []
         self.signing_key = self.site_keys[index][0]
@@ -118,7 +120,7 @@ class Site:
         """Give the inputs that the engine gives after every message."""
         if can_take_token(self.state):
             self.apply_input(inputs.TakeToken(self.expects_saves))
-        self.apply_input(inputs.AcceptLatest())
+        self.apply_input(inputs.AcceptLatest(self.collector, self.is_batching))
         self.apply_input(inputs.AcknowledgeSaves())
         while self.read_ids and is_read_confirmed(self.state, self, self.read_ids[0]):
             self.log(

@@ -59,12 +59,13 @@ def test_four_healthy_sites_of_five_continue_after_a_reboot_with_a_slow_disk():
 
 
 def propose_one_small_committee(monkeypatch):
-    def choose_acceptors(builder, chain, walk):
-        monkeypatch.setattr(record_builder.RecordBuilder, "_choose_acceptors", original)
-        return chain.tail.child_acceptors[:4]
+    def plan_committee(context, chain, *arguments):
+        monkeypatch.setattr(record_builder, "plan_committee", original)
+        fields = original(context, chain, *arguments)
+        return fields._replace(next_acceptors=chain.tail.child_acceptors[:4])
 
-    original = record_builder.RecordBuilder._choose_acceptors
-    monkeypatch.setattr(record_builder.RecordBuilder, "_choose_acceptors", choose_acceptors)
+    original = record_builder.plan_committee
+    monkeypatch.setattr(record_builder, "plan_committee", plan_committee)
 
 
 @pytest.mark.parametrize("has_blackout", [False, True])

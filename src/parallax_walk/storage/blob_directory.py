@@ -39,6 +39,8 @@ class BlobDirectory:
         for name in self._list_files():
             if name.endswith(SEGMENT_SUFFIX):
                 self._load_segment(name)
+            else:
+                self._drop_from_segment(name)
 
     def write_blobs(self, blobs: Mapping[str, bytes]) -> None:
         if len(blobs) == 1:

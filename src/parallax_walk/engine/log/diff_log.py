@@ -15,6 +15,7 @@ from parallax_walk.engine.log.diff_summary import DiffSummary
 from parallax_walk.engine.log.recipients import has_log, is_spare_acceptor, list_log_sites
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.engine.weights.files import MAX_CHAIN_LENGTH
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
@@ -29,7 +30,6 @@ CHECKPOINT_SIZE_RATIO = 8
 MIN_CHECKPOINT_INTERVAL, MAX_CHECKPOINT_INTERVAL = 24, 256
 # A site that is further behind the newest record fetches weights instead of diffs.
 MAX_LAG_COUNT = 4 * MAX_UNCOMMITTED_COUNT
-MAX_CHAIN_LENGTH = 4 * MAX_LAG_COUNT
 # Below both, MAX_CHAIN_LENGTH diffs and a halving of the grid cannot take a weight beyond int32.
 MAX_DELTA, MAX_MAGNITUDE = 2**17, 2**28
 # The wait for a late record, and for a source to start sending weights.
@@ -69,6 +69,7 @@ class DiffLog:
         self._target: tuple[Chain, float] | None = None
         self._appended_hash = b""
         self._chain_length = self._magnitude_bound = 0
+        self._chain_key: object = None
         self.is_following = False
         replica.add_commit_listener(self._record_commits)
 
@@ -141,7 +142,7 @@ class DiffLog:
         if self.is_following:
             self._follow_chain(chain)
         else:
-            self._target = self._observed_chain = None
+            self._target = self._observed_chain = self._chain_key = None
             self._chain_length, self._pool.is_log_current = 0, False
             self._unlogged.clear()
         if self._pool.is_log_current or not is_log_site:
@@ -204,9 +205,6 @@ class DiffLog:
                 del self._unlogged[record.hash]
         if not self._unlogged and self._files.is_verified(tail.weights_hash):
             self._unlinked_hashes.clear()
-        self._chain_length = (
-            len(self._files.get_lineage(self._appended_hash)) - chain.uncommitted_count
-        )
         self._require_weights(chain)
 
     def _append_diff(self, record: Record) -> bool:
@@ -230,8 +228,7 @@ class DiffLog:
         if name not in (None, weights_hash) and is_linear_hash(weights_hash):
             check.refuse_record(record, "the update does not lead to the hash in its record")
             return True
-        if self.is_following:
-            check.check_norm(record, summary.norm)
+        check.check_norm(record, summary.norm)
         self._links[weights_hash] = parent.weights_hash, diff_hash
         is_in_range = summary.delta_bound <= MAX_DELTA and self._magnitude_bound <= MAX_MAGNITUDE
         is_linked = name == weights_hash and is_in_range
@@ -268,6 +265,7 @@ class DiffLog:
             record = self._records.get(record.parent_hash) if len(missing) < MAX_LAG_COUNT else None
         if record is not None:
             self._connected_at = now
+            self._measure_chain(record)
         lag_ms = anchor.walk_time_ms - missing[-1].walk_time_ms if missing else 0
         self._pool.is_log_current = record is not None and lag_ms <= MAX_CURRENT_LAG_MS
         if record is not None and not files.is_verified(record.weights_hash):
@@ -284,6 +282,14 @@ class DiffLog:
             self._store_committed_weights()
         else:
             self._target = None
+
+    def _measure_chain(self, newest: Record) -> None:
+        """Count the committed diffs after the last checkpoint, given the newest weights on disk."""
+        files, anchor = self._files, self._replica.anchor
+        key = newest.weights_hash, anchor.step, files.queue_length
+        if key != self._chain_key:
+            self._chain_key, uncommitted_count = key, max(0, newest.step - anchor.step)
+            self._chain_length = len(files.get_lineage(newest.weights_hash)) - uncommitted_count
 
     def _needs_weights(self, record: Record) -> bool:
         diff_hash = get_diff_hash(record)

@@ -28,7 +28,7 @@ REQUEST_TIMEOUT_S, RETRY_INTERVAL_S = 0.5, 1.0
 @dataclass(slots=True)
 class PooledDiff:
     blob: bytes
-    added_at: float
+    added_at: float = 0.0
     # None while the check runs.
     summary: DiffSummary | ParallaxError | None = None
 
@@ -50,15 +50,44 @@ class _Fetch:
     has_failed: bool = False
 
 
+class _DiffQueue:
+    """Diffs by hash, oldest first, within a limit of size and of age."""
+
+    def __init__(self, context: Context, timeout_s: float) -> None:
+        self._context = context
+        self._timeout_s = timeout_s
+        self.diffs: dict[bytes, PooledDiff] = {}
+        self._size = 0
+
+    def add_diff(self, diff_hash: bytes, diff: PooledDiff) -> None:
+        self.diffs[diff_hash], diff.added_at = diff, self._context.get_time()
+        self._size += len(diff.blob)
+        self.evict_diffs()
+
+    def pop_diff(self, diff_hash: bytes) -> PooledDiff | None:
+        diff = self.diffs.pop(diff_hash, None)
+        self._size -= len(diff.blob) if diff else 0
+        return diff
+
+    def evict_diffs(self) -> None:
+        min_time = self._context.get_time() - self._timeout_s
+        max_size = MEMORY_BUDGET_BYTES + 4 * self._context.manifest.model.parameter_count
+        while self.diffs:
+            diff_hash, oldest = next(iter(self.diffs.items()))
+            if self._size <= max_size and oldest.added_at > min_time:
+                return
+            self.pop_diff(diff_hash)
+
+
 class DiffPool:
     """Nothing here is a promise: a diff that is evicted or lost in a restart is fetched again."""
 
     def __init__(self, context: Context, files: WeightFiles) -> None:
         self._context = context
         self._files = files
-        # By hash and oldest first: the diffs that no record has named yet, and the others.
-        self._waiting: dict[bytes, PooledDiff] = {}
-        self._logged: dict[bytes, PooledDiff] = {}
+        # The diffs that no record has named yet, and the others.
+        self._waiting = _DiffQueue(context, WAITING_TIMEOUT_S)
+        self._logged = _DiffQueue(context, LOGGED_TIMEOUT_S)
         self._incoming: dict[tuple[int, bytes], _Incoming] = {}
         self._fetches: dict[bytes, _Fetch] = {}
         # When a chunk last came from each site, and from any.
@@ -74,12 +103,12 @@ class DiffPool:
         return bool(self._fetches)
 
     def get_diff(self, diff_hash: bytes) -> PooledDiff | None:
-        return self._logged.get(diff_hash) or self._waiting.get(diff_hash)
+        return self._logged.diffs.get(diff_hash) or self._waiting.diffs.get(diff_hash)
 
     def add_diff(self, diff_hash: bytes, blob: bytes, receipt_site: int | None = None) -> None:
         """Check `blob`, which has `diff_hash`, and then send a receipt to `receipt_site`."""
         context, known = self._context, self.get_diff(diff_hash)
-        diff = known or PooledDiff(blob, context.get_time())
+        diff = known or PooledDiff(blob)
 
         def finish_check(summary: DiffSummary | ParallaxError) -> None:
             diff.summary = summary
@@ -92,15 +121,13 @@ class DiffPool:
             finish_check(diff.summary)
             return
         if known is None:
-            self._waiting[diff_hash] = diff
-            self._evict_diffs(self._waiting, WAITING_TIMEOUT_S)
+            self._waiting.add_diff(diff_hash, diff)
         count = context.manifest.model.parameter_count
         context.host.run_compute(partial(summarize_diff, blob, count), finish_check)
 
     def mark_logged(self, diff_hash: bytes) -> None:
-        if diff := self._waiting.pop(diff_hash, None):
-            diff.added_at, self._logged[diff_hash] = self._context.get_time(), diff
-            self._evict_diffs(self._logged, LOGGED_TIMEOUT_S)
+        if diff := self._waiting.pop_diff(diff_hash):
+            self._logged.add_diff(diff_hash, diff)
 
     def require_diff(
         self, diff_hash: bytes, record: Record, list_sources: Callable[[], Iterable[int]]
@@ -141,20 +168,11 @@ class DiffPool:
         if now - self._expired_at < EXPIRY_INTERVAL_S:
             return
         self._expired_at = now
-        self._evict_diffs(self._waiting, WAITING_TIMEOUT_S)
-        self._evict_diffs(self._logged, LOGGED_TIMEOUT_S)
+        self._waiting.evict_diffs()
+        self._logged.evict_diffs()
         fetches, incoming = self._fetches.items(), self._incoming.items()
         self._fetches = {k: x for k, x in fetches if now - x.required_at < 2 * RETRY_INTERVAL_S}
         self._incoming = {k: x for k, x in incoming if now - x.updated_at < ASSEMBLY_TIMEOUT_S}
-
-    def _evict_diffs(self, diffs: dict[bytes, PooledDiff], timeout_s: float) -> None:
-        min_time = self._context.get_time() - timeout_s
-        excess = sum(len(diff.blob) for diff in diffs.values()) - MEMORY_BUDGET_BYTES
-        excess -= 4 * self._context.manifest.model.parameter_count
-        for diff_hash, diff in list(diffs.items()):
-            if excess <= 0 and diff.added_at > min_time:
-                break
-            excess -= len(diffs.pop(diff_hash).blob)
 
     def _is_overdue(self, fetch: _Fetch, diff_hash: bytes, record: Record) -> bool:
         context, now, source = self._context, self._context.get_time(), fetch.source

@@ -17,7 +17,9 @@ from parallax_walk.storage.layout import get_blob_name, parse_blob_name
 from parallax_walk.storage.store import MissingBlobError
 
 # Weights that are at hand are written as a snapshot after this many diffs.
-MAX_DIFF_CHAIN_LENGTH = 24
+MAX_APPLIED_DIFF_COUNT = 24
+# No more committed diffs are appended to one snapshot, or kept while their snapshot is missing.
+MAX_CHAIN_LENGTH = 2048
 MAX_QUEUED_DIFF_COUNT = 256
 COLLECTION_INTERVAL_S = 2.0
 WRITE_RETRY_INTERVAL_S = 2.0
@@ -189,7 +191,7 @@ class WeightFiles:
             nonlocal index
             index = 0
             entry = decode_and_verify(blobs[0], None, lineage[0])
-            if len(blobs) > MAX_DIFF_CHAIN_LENGTH + 1:
+            if len(blobs) > MAX_APPLIED_DIFF_COUNT + 1:
                 # Summing is faster, but does not tell which file is damaged.
                 with suppress(CorruptDataError):
                     result = apply_encoded_updates(entry.weights, blobs[1:])
@@ -250,7 +252,7 @@ class WeightFiles:
                 del self._duplicates[name]
                 self._garbage.append(name)
         needed: set[bytes] = set()
-        rooted = self._list_rooted(set()) if self._unreadable_since else ()
+        rooted = self._list_rooted(set())
         unreadable = [item for item in self._bases if item not in self and item in rooted]
         appending = self._writing_diffs | self._queued_diffs
         for item in {
@@ -260,7 +262,8 @@ class WeightFiles:
             *unreadable[:MAX_UNREADABLE_COUNT],
             *(base for _, base in self._duplicates.values()),
         }:
-            while item is not None and item not in needed:
+            max_count = math.inf if item in rooted else len(needed) + MAX_CHAIN_LENGTH
+            while item is not None and item not in needed and len(needed) < max_count:
                 needed.add(item)
                 item = self._bases.get(item)
         for weights_hash in [item for item in self._bases if item not in needed]:
@@ -371,7 +374,7 @@ class WeightFiles:
             or base_hash is None
             or base_hash not in self._verified
             or weights_hash in self._bases
-            or len(self.get_lineage(base_hash)) > MAX_DIFF_CHAIN_LENGTH
+            or len(self.get_lineage(base_hash)) > MAX_APPLIED_DIFF_COUNT
         ):
             base_hash = diff = None
         self._pins_of_write = (weights_hash, base_hash)
