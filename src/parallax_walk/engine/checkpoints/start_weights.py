@@ -33,7 +33,7 @@ REQUEST_LEAD_S, REQUEST_LEAD_COHORT_COUNT = 3.0, 2
 REPEAT_INTERVAL_S = 2.0
 STALL_TIMEOUT_S = 1.5
 # An acceptor that has failed this site is asked last for this long.
-SOURCE_PENALTY_S = 300.0
+SOURCE_PENALTY_S = 60.0
 # The diffs of a tail are summed once this many wait, or when they are complete.
 MIN_TAIL_BATCH_SIZE = 12
 MAX_DELTA_COUNT = 512
@@ -163,16 +163,16 @@ class StartWeights:
         due_distance = timing.tail_distance
         if due_distance is None:
             due_distance = max(0, timing.checkpoint_distance - timing.cohort_size)
-        is_waiting = attempt.target or any(not item.is_complete for item in attempt.deltas.values())
-        if attempt.is_decoding or not (is_waiting or distance <= due_distance):
-            attempt.progress_at = now
-        is_acceptor = any(
-            site == attempt.source for site, _ in self._replica.anchor.child_acceptors
+        is_arriving = attempt.target or not all(
+            item.is_complete for item in attempt.deltas.values()
         )
+        if attempt.is_decoding or not (is_arriving or distance <= due_distance):
+            attempt.progress_at = now
+        is_acceptor = attempt.source in dict(self._replica.anchor.child_acceptors)
         timeout_s = STALL_TIMEOUT_S + context.snapshot_size / ENCODED_BYTES_PER_S
         if (
             attempt.source not in context.topology.get_view().reachable
-            or not (is_acceptor or attempt.has_begun)
+            or not (is_acceptor or is_arriving)
             or (attempt.has_begun and not attempt.target and not is_ancestor(attempt.known, tail))
         ):
             self._attempt = None
