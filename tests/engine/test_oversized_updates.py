@@ -42,7 +42,9 @@ def test_faulty_site_is_named_and_returns_after_its_repair(
     acceptors = simulation.list_acceptors()
     [site, *_] = simulation.list_others(acceptors) if checking_sites == "others" else acceptors
     # The simulator does not know of this fault. Its bound on waits still applies to all others.
-    monkeypatch.setattr(simulation.checker.eligibility, "has_penalty", lambda index: index == site)
+    eligibility = simulation.checker.eligibility
+    is_withheld = eligibility._is_withheld
+    monkeypatch.setattr(eligibility, "_is_withheld", lambda x: x != site and is_withheld(x))
     with monkeypatch.context() as patch:
         corrupt_updates(patch, site)
         patch.setattr(simulation.checker, "has_faulty_machine", True)

@@ -19,7 +19,6 @@ from tests.simulator.test_lookahead import count_events, get_newest_route
 
 def create_simulation():
     simulation = ScriptedSimulation(16, lookahead_depth=6)
-    # A version would make the token wait for its weights.
     walk = replace(simulation.manifest.walk, publish_interval_s=1000)
     simulation.sign_manifest(replace(simulation.manifest, serial=2, walk=walk))
     simulation.install_newest_manifest()
@@ -28,19 +27,19 @@ def create_simulation():
 
 
 def lose_next_diff(simulation):
-    """Drop the bulk data of an upcoming author. Return it once two more updates are proposed."""
+    """Let a non-acceptor propose a diff that never leaves it. Return it two updates later."""
     acceptors, send_frame = simulation.list_acceptors(), simulation.links.send_frame
-    author = next(site for site in get_newest_route(simulation)[1:] if site not in acceptors)
+    author = next(site for site in get_newest_route(simulation)[7:] if site not in acceptors)
+    simulation.hosts[author].engine.stager._has_quorum = lambda: True
 
     def send_control_frame(site, neighbor, frame, priority):
         if site != author or priority == CONTROL_PRIORITY:
             send_frame(site, neighbor, frame, priority)
 
     def is_token_ahead():
-        chains = [host.engine.replica.latest.chain for host in simulation.hosts.values()]
+        chain = simulation.hosts[acceptors[0]].engine.replica.latest.chain
         return any(
             entry.record.author == author and chain.tail.step >= entry.record.step + 2
-            for chain in chains
             for entry in chain.entries[1:]
             if entry.record.kind is Kind.UPDATE
         )
@@ -50,18 +49,8 @@ def lose_next_diff(simulation):
     return author
 
 
-def test_only_versions_have_cryptographic_hashes():
-    simulation = ScriptedSimulation(10, lookahead_depth=4)
-    simulation.wait_for_saves(60)
-    updates = [record for record in simulation.checker.chosen if record.kind is Kind.UPDATE]
-    versions = {record.staged for record in updates}
-    assert len(versions) > 2
-    named_steps = {record.step for record in updates if not is_linear_hash(record.weights_hash)}
-    assert named_steps == {version.step for version in versions} - {0}
-
-
 @pytest.mark.parametrize("has_recovery", [False, True])
-def test_version_of_a_stopped_walk_has_a_cryptographic_hash(has_recovery):
+def test_last_update_of_a_stopped_walk_is_published(has_recovery):
     simulation = create_simulation()
     if has_recovery:
         simulation.run_recover()
@@ -70,7 +59,6 @@ def test_version_of_a_stopped_walk_has_a_cryptographic_hash(has_recovery):
     chosen = simulation.checker.chosen
     last_update = next(record for record in reversed(chosen) if record.visit)
     assert is_linear_hash(last_update.weights_hash)
-    assert not any(is_linear_hash(record.staged.weights_hash) for record in chosen)
     assert chosen[-1].published.step == last_update.step
     for host in simulation.hosts.values():
         assert host.engine.publisher.list_published()[-1] == chosen[-1].published
@@ -124,20 +112,6 @@ def test_walk_time_follows_the_real_time(depth):
     simulation.loop.run_for(6)
     elapsed_ms = simulation.checker.chosen[-1].walk_time_ms - start.walk_time_ms
     assert elapsed_ms == pytest.approx(6000, rel=0.1)
-
-
-def test_only_a_version_waits_for_the_weights(monkeypatch):
-    simulation = ScriptedSimulation(10, lookahead_depth=4)
-    apply_update, results = early_update.EarlyUpdate.apply_to_weights, []
-
-    def record_result(early, parent):
-        results.append(apply_update(early, parent))
-        return results[-1]
-
-    monkeypatch.setattr(early_update.EarlyUpdate, "apply_to_weights", record_result)
-    simulation.wait_for_saves(40)
-    staged_hashes = {record.staged.weights_hash for record in simulation.checker.proposed.values()}
-    assert results and all(version.weights_hash in staged_hashes for _, version in results)
 
 
 def test_late_update_moves_to_the_finer_grid_of_its_parent():
