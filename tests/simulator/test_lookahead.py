@@ -4,7 +4,8 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from parallax_walk.engine.messages import Advertisements
+from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.engine.messages import Advertisements, Propose
 from parallax_walk.engine.visits.lookahead import LIFETIME_DEADLINE_COUNT
 from parallax_walk.testbed.checks.checker import check_age_limits
 from parallax_walk.walk.bounds import get_max_delay_updates
@@ -61,22 +62,37 @@ def get_newest_route(simulation):
 
 
 def test_work_on_a_discarded_ancestor_is_dropped():
-    simulation = ScriptedSimulation(16, lookahead_depth=2)
-    counts = count_events(simulation)
+    simulation = ScriptedSimulation(16, lookahead_depth=2, privacy=PrivacySettings(enabled=False))
+    counts, engines = count_events(simulation), [simulation.hosts[s].engine for s in range(16)]
 
     def is_next_start_outside_acceptors():
         route = get_newest_route(simulation)
-        return not {route[0], route[3]} & set(simulation.list_acceptors())
+        attempt = engines[route[3]]._lookahead._weights._attempt
+        sites = {route[0], route[1], route[3]}
+        return attempt and attempt.weights and not sites & set(simulation.list_acceptors())
 
-    assert simulation.loop.run_until(is_next_start_outside_acceptors, 30)
-    # The holder's update reaches only the site that starts to train on it.
+    assert simulation.loop.run_until(is_next_start_outside_acceptors, 60)
+    # Of the acceptors, only the one that sends the upcoming site its weights hears of the update.
     holder, _, _, upcoming = get_newest_route(simulation)[:4]
-    links = simulation.links
-    outbound = set(links.list_crossing([holder]))
-    links.set_cut(outbound & set(links.list_crossing([holder, upcoming])), True)
-    assert simulation.loop.run_until(lambda: get_newest_route(simulation)[0] != holder, 5)
+    lookahead = engines[upcoming]._lookahead
+    others = set(simulation.list_acceptors()) - {lookahead._weights._attempt.source}
+    handlers = {site: engines[site].context.network._handlers for site in others}
+    receivers = {site: items[Propose] for site, items in handlers.items()}
+    for items in handlers.values():
+        items[Propose] = []
+    assert simulation.loop.run_until(lambda: lookahead._visit is not None, 5)
+    ancestor = lookahead._visit.ancestor
+    assert ancestor.author == holder and ancestor.slot == len(simulation.checker.chosen)
+    simulation.stop_sites(
+        [
+            site
+            for site in range(16)
+            if engines[site].replica.latest.chain.tail.slot >= ancestor.slot
+        ]
+    )
     simulation.loop.run_for(0.05)
-    simulation.stop_sites([holder])
+    for site, items in handlers.items():
+        items[Propose] = receivers[site]
     simulation.wait_for_saves(10)
     assert counts["early_visit_dropped"] > 0
 
