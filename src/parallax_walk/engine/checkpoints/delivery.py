@@ -42,12 +42,12 @@ class Delivery:
         # The newest record whose weights the sites have been sent.
         self._record = record
         # The sites that have no `StartNotice` yet. Those with a tail have its distance, and the
-        # slot at which they reach it unless other sites lose their turns.
+        # step at which they reach it unless other sites lose their turns.
         self._sites: dict[int, tuple[int, int] | None] = dict.fromkeys(timings)
         for site, timing in timings.items():
             if timing.tail_distance is not None:
                 turn_count = (schedule.get_distance(site) or 0) - timing.tail_distance
-                self._sites[site] = timing.tail_distance, schedule.record.slot + turn_count
+                self._sites[site] = timing.tail_distance, schedule.record.step + turn_count
         self._paths: dict[int, Path] = {}
         self._is_busy = True
         self._expires_at = context.get_time() + MAX_TAIL_DURATION_S
@@ -101,7 +101,7 @@ class Delivery:
         end, distance, slot = self._sites[site], schedule.get_distance(site), self._record.slot
         if end is None or distance is None:
             return True
-        return slot >= end[1] or distance + schedule.record.slot - slot <= end[0]
+        return self._record.step >= end[1] or distance + schedule.record.slot - slot <= end[0]
 
     def _send_diffs(
         self, record: Record, result: list[tuple[bytes, bytes]] | ParallaxError
