@@ -55,6 +55,34 @@ class SiteStatus(msgspec.Struct, frozen=True):
     protocol_levels: tuple[int, int] | None = None
 
 
+class MemberReport(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a site tells the other members about itself. `problems` are fixed codes."""
+
+    release: str
+    max_protocol_level: int
+    manifest_serial: int
+    certificate_expiry: datetime | None = None
+    # None without privacy.
+    spent_share: float | None = None
+    problems: tuple[str, ...] = ()
+
+
+class FleetSite(msgspec.Struct, frozen=True):
+    """A member as one node sees it. The fields of its report are None if it did not answer."""
+
+    site_id: str
+    region: str
+    # The most severe first, each as a code and its explanation.
+    problems: dict[str, str]
+    # Since its newest update in the recent ledger, or None if it has none there.
+    update_age_s: float | None = None
+    release: str | None = None
+    max_protocol_level: int | None = None
+    manifest_serial: int | None = None
+    certificate_expiry: datetime | None = None
+    spent_share: float | None = None
+
+
 class VersionStatus(msgspec.Struct, frozen=True):
     """A published version on this site's disk. The loss is that of its own weights."""
 
