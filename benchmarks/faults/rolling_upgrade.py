@@ -155,6 +155,8 @@ async def check_site_left_behind(cluster, site_id, capable_site_id):
         url = cluster.get_api_url(site_id)
         assert (await send_read(session, url, 1))[0] == 200
         assert (await send_read(session, url, None))[0] == 503
+    fleet = await cluster.wait_for_response(capable_site_id, "/admin/fleet")
+    assert "left_behind" in fleet[0]["problems"], fleet[0]
     serial = status["manifest_serial"] + 1
     await cluster.run_command("set", f"walk.visit_deadline_s={40 + serial}")
     await cluster.run_command("push", f"--url={cluster.get_api_url(capable_site_id)}")

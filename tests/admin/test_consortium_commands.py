@@ -190,7 +190,7 @@ def test_added_site_gets_neighbors_and_removed_site_keeps_its_index(authority):
 
 def test_revoked_key_is_certified_again_only_after_a_rekey(authority, tmp_path):
     run_command("consortium", "renew", "s2")
-    assert run_command("consortium", "revoke", "s2")["serial"] == 2
+    assert run_command("consortium", "revoke", "s2")["serial"] == 3
     assert len(authority.load_manifest().revoked_certificate_serials) == 2
     for arguments in (["s2"], ["--request", "sites/s2/s2.csr"]):
         with pytest.raises(ConfigurationError, match="revoked"):

@@ -1,6 +1,7 @@
 """The authority directory: the CA key and everything that it has signed.
 
-ca.key, ca.crt                   the root, never replaced
+ca.crt                           the root, never replaced
+ca.key                           the key of the root, or of its newest successor
 manifests/SERIAL.json            every signed manifest, each written once
 manifest.json                    a copy of the newest one, to hand to sites
 issued/SITE_ID/SERIAL.crt        every issued certificate
@@ -9,28 +10,33 @@ certificates/SITE_ID.crt         a copy of the site's newest one, to hand to the
 
 from collections.abc import Sequence
 from datetime import timedelta
-from functools import cached_property
 from pathlib import Path
 
 import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from parallax_walk.admin import DEFAULT_VALIDITY_DAYS, certificates
 from parallax_walk.admin.changes import list_unweakened_site_ids
+from parallax_walk.config.ca_chain import verify_ca_chain
 from parallax_walk.config.keys import (
+    encode_certificate,
     get_certificate_serial,
     get_public_key,
     load_certificate,
     load_private_key,
 )
 from parallax_walk.config.manifest import Manifest, Site
+from parallax_walk.config.manifest_certificates import has_other_ca, merge_certificates
 from parallax_walk.config.manifest_lineage import check_successor, is_descendant
 from parallax_walk.config.signed_manifest import sign_manifest, verify_manifest
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.storage.files import write_file
 
 _ARCHIVE_IDENTITY_NAME = "archive-identity"
+# Becomes `ca.key` once a stored manifest names it.
+_NEXT_KEY_NAME = "ca.key.next"
 
 
 class Authority:
@@ -57,15 +63,42 @@ class Authority:
                 pem = certificates.encode_private_key(Ed25519PrivateKey.generate())
                 write_file(key_file, pem, mode=0o600, overwrite=False)
             certificate = certificates.create_ca_certificate(load_private_key(key_file))
-            write_file(ca_file, certificates.encode_certificate(certificate), overwrite=False)
+            write_file(ca_file, encode_certificate(certificate), overwrite=False)
         return cls(directory)
 
-    @cached_property
+    @property
     def ca_key(self) -> Ed25519PrivateKey:
-        key = load_private_key(self.directory / "ca.key")
-        if key.public_key() != get_public_key(self.ca_certificate):
-            raise ConfigurationError(f"ca.key in {self.directory} is not the key of ca.crt")
-        return key
+        return self._load_signer(self._read_successors())[0]
+
+    def rotate_key(self, manifest: Manifest) -> Manifest:
+        """Return an unsigned copy of `manifest` that names a new CA key."""
+        self._complete_rotation()
+        key, certificate = self._load_signer(manifest.ca_certificates)
+        path = self.directory / _NEXT_KEY_NAME
+        # An interrupted rotation has left its key, which nothing names.
+        if not path.exists():
+            pem = certificates.encode_private_key(Ed25519PrivateKey.generate())
+            write_file(path, pem, mode=0o600, overwrite=False)
+        public_key = load_private_key(path).public_key()
+        successor = certificates.create_successor_certificate(public_key, key, certificate)
+        successors = (*manifest.ca_certificates, successor.public_bytes(Encoding.DER))
+        return msgspec.structs.replace(manifest, ca_certificates=successors)
+
+    def renew_certificates(
+        self, manifest: Manifest, sites: Sequence[Site], validity: timedelta
+    ) -> Manifest:
+        """Return an unsigned copy of `manifest` with a new certificate for each of `sites`."""
+        signer, encodings = self._load_signer(manifest.ca_certificates), []
+        for site in sites:
+            key = Ed25519PublicKey.from_public_bytes(site.public_keys[-1])
+            certificate = certificates.create_site_certificate(site.site_id, key, *signer, validity)
+            encodings.append(certificate.public_bytes(Encoding.DER))
+        keys = [site.public_keys[-1] for site in sites]
+        kept = tuple(x for x in manifest.certificates if not any(key in x for key in keys))
+        manifest = msgspec.structs.replace(manifest, certificates=kept)
+        return msgspec.structs.replace(
+            manifest, certificates=merge_certificates(manifest, encodings)
+        )
 
     def read_signed_manifest(self) -> bytes:
         """Return the newest signed manifest."""
@@ -93,7 +126,7 @@ class Authority:
         return next((item for item in archived if is_descendant(manifest, item)), None)
 
     def verify_manifest(self, signed: bytes) -> Manifest:
-        return verify_manifest(signed, certificates.encode_certificate(self.ca_certificate))
+        return verify_manifest(signed, encode_certificate(self.ca_certificate))
 
     def check_genesis_unsigned(self) -> None:
         if self._list_manifest_files() or self.manifest_file.exists():
@@ -135,8 +168,12 @@ class Authority:
                 f"serial {newest.serial} was signed during this change; run the command again"
             )
         for parent in (newest, *conflicting):
+            if has_other_ca(parent, newest):
+                parent = msgspec.structs.replace(parent, ca_certificates=())
             check_successor(parent, successor)
-        self._store_manifest(serial, sign_manifest(successor, self.ca_key))
+        key, _ = self._load_signer(successor.ca_certificates)
+        self._store_manifest(serial, sign_manifest(successor, key))
+        self._complete_rotation()
         return self.load_manifest()
 
     def create_certificate(
@@ -146,10 +183,12 @@ class Authority:
         validity: timedelta = timedelta(days=DEFAULT_VALIDITY_DAYS),
     ) -> Path:
         """Issue and archive a certificate, and return the file to hand to the site."""
-        certificate = certificates.create_site_certificate(
-            site_id, public_key, self.ca_key, self.ca_certificate, validity
-        )
-        pem = certificates.encode_certificate(certificate)
+        signer = self._load_signer(self._read_successors())
+        certificate = certificates.create_site_certificate(site_id, public_key, *signer, validity)
+        return self.store_certificate(site_id, certificate)
+
+    def store_certificate(self, site_id: str, certificate: x509.Certificate) -> Path:
+        pem = encode_certificate(certificate)
         archive_directory = self.directory / "issued" / site_id
         write_file(archive_directory / f"{get_certificate_serial(certificate)}.crt", pem)
         write_file(self.get_certificate_file(site_id), pem)
@@ -173,6 +212,27 @@ class Authority:
             if get_public_key(certificate).public_bytes_raw() == site.public_keys[-1]
         }
         return bool(serials) and serials.issubset(manifest.revoked_certificate_serials)
+
+    def _read_successors(self) -> tuple[bytes, ...]:
+        return self.load_manifest().ca_certificates if self._list_manifest_files() else ()
+
+    def _load_signer(
+        self, successors: Sequence[bytes]
+    ) -> tuple[Ed25519PrivateKey, x509.Certificate]:
+        certificate = verify_ca_chain(self.ca_certificate, successors)[-1]
+        next_path = self.directory / _NEXT_KEY_NAME
+        for path in (self.directory / "ca.key", *[next_path] * next_path.exists()):
+            if (key := load_private_key(path)).public_key() == get_public_key(certificate):
+                return key, certificate
+        name = "the CA after `rotate-ca`; use the copy that ran it" if successors else "ca.crt"
+        raise ConfigurationError(f"ca.key in {self.directory} is not the key of {name}")
+
+    def _complete_rotation(self) -> None:
+        """Replace `ca.key` if the newest manifest names the next key."""
+        path = self.directory / _NEXT_KEY_NAME
+        if path.exists() and load_private_key(path).public_key() == self.ca_key.public_key():
+            write_file(self.directory / "ca.key", path.read_bytes(), mode=0o600)
+            path.unlink()
 
     def _list_manifest_files(self) -> list[Path]:
         return _list_archived_manifests(self.directory)

@@ -35,15 +35,25 @@ def encode_private_key(key: Ed25519PrivateKey) -> bytes:
     return key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
 
 
-def encode_certificate(certificate: x509.Certificate) -> bytes:
-    return certificate.public_bytes(Encoding.PEM)
-
-
 def create_ca_certificate(ca_key: Ed25519PrivateKey) -> x509.Certificate:
     name = _create_name(f"Parallax Walk CA {secrets.token_hex(8)}")
     return (
         _create_builder(name, name, ca_key.public_key(), CA_VALIDITY, is_ca=True)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .sign(ca_key, None)
+    )
+
+
+def create_successor_certificate(
+    new_key: Ed25519PublicKey, ca_key: Ed25519PrivateKey, ca_certificate: x509.Certificate
+) -> x509.Certificate:
+    """It keeps the CA's name, because only then does a root of path length 0 admit it."""
+    name = ca_certificate.subject
+    issuer_key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(ca_key.public_key())
+    return (
+        _create_builder(name, name, new_key, CA_VALIDITY, is_ca=True)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(issuer_key_id, critical=False)
         .sign(ca_key, None)
     )
 

@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
-from cryptography.exceptions import InvalidSignature
 
 from parallax_walk.admin.example_check import count_answers, describe_counts, list_fixes
 from parallax_walk.admin.listener_check import check_listen_address, has_common_socket
@@ -20,6 +19,7 @@ from parallax_walk.admin.training_check import (
     plan_next_step,
     predict_contribution,
 )
+from parallax_walk.config.ca_chain import is_issued_by, verify_ca_chain
 from parallax_walk.config.keys import (
     get_certificate_serial,
     get_common_name,
@@ -29,6 +29,7 @@ from parallax_walk.config.keys import (
 )
 from parallax_walk.config.loading import load_node_config, read_text_file
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.manifest_certificates import select_certificate
 from parallax_walk.config.manifest_lineage import (
     describe_conflict,
     is_descendant,
@@ -390,12 +391,11 @@ def _check_training(config: NodeConfig, manifest: Manifest) -> Check | str:
 
 def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Check | str:
     key = load_private_key(config.key_file).public_key()
-    certificate = load_certificate(config.certificate_file)
+    certificate = select_certificate(load_certificate(config.certificate_file), manifest)
     serial = get_certificate_serial(certificate)
-    try:
-        certificate.verify_directly_issued_by(load_certificate(config.ca_file))
-    except (ValueError, InvalidSignature):
-        raise _CheckError(f"{config.ca_file} did not issue {serial}", RENEWAL_FIX) from None
+    ca_chain = verify_ca_chain(load_certificate(config.ca_file), manifest.ca_certificates)
+    if not is_issued_by(certificate, ca_chain):
+        raise _CheckError(f"{config.ca_file} did not issue {serial}", RENEWAL_FIX)
     if get_common_name(certificate) != config.site_id:
         raise _CheckError(
             f"{config.certificate_file} belongs to {get_common_name(certificate)}",
@@ -413,7 +413,7 @@ def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Che
             f"{config.key_file} is not this site's newest key in manifest {manifest.serial}",
             NEW_KEY_FIX,
         )
-    expiry, name, fix = CertificateMonitor(config).get_expiry()
+    expiry, name, fix = CertificateMonitor(config, manifest).get_expiry()
     start = certificate.not_valid_before_utc
     return _check_validity("certificate", f"serial {serial}", name, start, expiry, fix)
 

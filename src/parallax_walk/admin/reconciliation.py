@@ -16,6 +16,7 @@ from parallax_walk.admin.membership_merge import (
 )
 from parallax_walk.admin.versions import merge_version_orders
 from parallax_walk.config.manifest import Manifest, RecoveryHistory, Rollback
+from parallax_walk.config.manifest_certificates import has_other_ca, merge_certificates
 from parallax_walk.config.manifest_lineage import is_descendant
 from parallax_walk.config.recovery_histories import set_histories
 from parallax_walk.errors import ConfigurationError
@@ -73,6 +74,12 @@ def sign_reconciliation(
                 warnings.append(
                     "each copy signed its own recovery, so the walk stays stopped after the push; "
                     "then run `parallax recover` with the --url of a site whose history you keep"
+                )
+            if has_other_ca(kept, incoming):
+                warnings.append(
+                    f"each copy rotated the CA, so a site that has manifest {incoming.serial} "
+                    "refuses this one; give it the new manifest.json, its certificate and an "
+                    "empty state directory"
                 )
             for parent in (kept, incoming):
                 warnings += _describe_moved_sites(merged, parent)
@@ -242,6 +249,8 @@ def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = 
         generation=generation,
         protocol_level=max(kept.protocol_level, incoming.protocol_level),
     )
+    others = () if has_other_ca(kept, incoming) else incoming.certificates
+    merged = replace(merged, certificates=merge_certificates(merged, others))
     return set_histories(merge_version_orders(merged, incoming, base), histories)
 
 

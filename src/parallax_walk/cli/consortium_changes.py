@@ -24,7 +24,7 @@ from parallax_walk.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from parallax_walk.admin.authority import Authority
-    from parallax_walk.config.manifest import Manifest
+    from parallax_walk.config.manifest import Manifest, Site
 
 AddressOption = Annotated[str | None, typer.Option(help="HOST:PORT that neighbors dial.")]
 UplinkOption = Annotated[float | None, typer.Option(help="The cap on the site's peer traffic.")]
@@ -102,7 +102,7 @@ def renew_certificates(
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
-    """Issue new certificates. Only --request, which replaces a key, also signs a manifest."""
+    """Sign a manifest with new certificates, which the nodes use after its push."""
     from parallax_walk.admin import changes
     from parallax_walk.admin.certificates import load_signing_request
 
@@ -114,19 +114,44 @@ def renew_certificates(
         site_id, _, key = load_signing_request(request_file)
         manifest = changes.append_public_key(manifest, site_id, key.public_bytes_raw())
         site_ids = [site_id]
-    site_ids = site_ids or [
-        site.site_id
-        for site in manifest.sites
-        if not site.removed and not authority.is_key_revoked(manifest, site)
-    ]
-    for site_id in site_ids:
-        site = manifest.sites[changes.get_member_index(manifest, site_id)]
+    sites = _select_certified_sites(authority, manifest, site_ids)
+    if request_file is not None:
+        sign_change(authority, manifest, as_json, site_ids or (), validity_days)
+    else:
+        manifest = authority.renew_certificates(manifest, sites, timedelta(days=validity_days))
+        sign_change(authority, manifest, as_json)
+
+
+def rotate_ca(
+    validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Replace the CA key and renew all certificates. After the push, the old key signs nothing."""
+    authority = open_authority(authority_directory)
+    manifest = authority.rotate_key(authority.load_manifest())
+    sites = _select_certified_sites(authority, manifest, None)
+    manifest = authority.renew_certificates(manifest, sites, timedelta(days=validity_days))
+    sign_change(authority, manifest, as_json)
+
+
+def _select_certified_sites(
+    authority: "Authority", manifest: "Manifest", site_ids: Sequence[str] | None
+) -> list["Site"]:
+    """Without `site_ids`, return every member whose key is not revoked."""
+    from parallax_walk.admin.changes import get_member_index
+
+    if not site_ids:
+        members = (site for site in manifest.sites if not site.removed)
+        return [site for site in members if not authority.is_key_revoked(manifest, site)]
+    sites = [manifest.sites[get_member_index(manifest, site_id)] for site_id in site_ids]
+    for site in sites:
         if authority.is_key_revoked(manifest, site):
             raise ConfigurationError(
-                f"the key of {site_id} is revoked; run `parallax site rekey` at the site, and "
+                f"the key of {site.site_id} is revoked; run `parallax site rekey` at the site, and "
                 "pass its request with --request"
             )
-    sign_change(authority, manifest, as_json, site_ids, validity_days)
+    return sites
 
 
 def revoke_certificates(
@@ -239,9 +264,12 @@ def sign_change(
     model_directory: Path | None = None,
 ) -> None:
     """Sign `manifest` if it differs from the newest one, then issue the certificates."""
+    from cryptography import x509
+
     from parallax_walk.admin.change_validation import check_manifest
     from parallax_walk.admin.changes import get_member_index
     from parallax_walk.admin.members import get_newest_key
+    from parallax_walk.config.keys import get_common_name
 
     current = authority.load_manifest()
     warnings = check_manifest(current, manifest, model_directory)
@@ -254,7 +282,13 @@ def sign_change(
             f"Signed manifest {manifest.serial}. It takes effect after "
             f"`parallax consortium push {authority.manifest_file}`."
         )
+    if manifest.ca_certificates != current.ca_certificates:
+        lines.append("ca.key is replaced. Back up this directory, and destroy the older backups.")
     certificate_files = {}
+    for encoding in sorted(set(manifest.certificates).difference(current.certificates)):
+        certificate = x509.load_der_x509_certificate(encoding)
+        site_id = get_common_name(certificate)
+        certificate_files[site_id] = str(authority.store_certificate(site_id, certificate))
     for site_id in certified_site_ids:
         key = get_newest_key(manifest.sites[get_member_index(manifest, site_id)])
         path = authority.create_certificate(site_id, key, timedelta(days=validity_days))

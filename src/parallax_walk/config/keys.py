@@ -8,7 +8,7 @@ from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-from cryptography.hazmat.primitives.serialization import load_pem_private_key
+from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
 from parallax_walk.config.loading import read_text_file
 from parallax_walk.errors import ConfigurationError
@@ -52,6 +52,10 @@ def load_certificate(path: Path | str) -> x509.Certificate:
         return x509.load_pem_x509_certificate(read_text_file(Path(path)).encode())
     except ValueError:
         raise ConfigurationError(f"{path} is not a PEM certificate") from None
+
+
+def encode_certificate(certificate: x509.Certificate) -> bytes:
+    return certificate.public_bytes(Encoding.PEM)
 
 
 def get_public_key(subject: x509.Certificate | x509.CertificateSigningRequest) -> Ed25519PublicKey:

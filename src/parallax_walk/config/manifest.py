@@ -133,6 +133,9 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     withdrawn_versions: tuple[VersionOrder, ...] = ()
     # The level to which the walk moves once enough sites support it. It never falls.
     protocol_level: int = 1
+    # In DER: the CA's successors, oldest first, and the sites' renewed certificates.
+    ca_certificates: tuple[bytes, ...] = ()
+    certificates: tuple[bytes, ...] = ()
     # The hash of the signed text, set by decoding. It is empty within that text.
     digest: bytes = b""
 

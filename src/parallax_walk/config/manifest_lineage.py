@@ -63,6 +63,11 @@ def check_successor(old: Manifest, new: Manifest) -> None:
         raise ConfigurationError(
             f"manifest generation {new.generation} is below the current generation {old.generation}"
         )
+    if new.ca_certificates[: len(old.ca_certificates)] != old.ca_certificates:
+        raise ConfigurationError(
+            f"manifest {old.serial} has replaced the CA key that signs manifest {new.serial}; sign "
+            "in the copy of the authority directory that ran `parallax consortium rotate-ca`"
+        )
     if new.protocol_level < old.protocol_level:
         raise ConfigurationError(
             f"the manifest lowers protocol_level from {old.protocol_level} to {new.protocol_level}"

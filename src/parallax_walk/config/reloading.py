@@ -18,11 +18,16 @@ class ReloadedValue(Generic[T]):
     def __init__(self, paths: Sequence[str], load_value: Callable[[], T]) -> None:
         self._paths = paths
         self._load_value = load_value
+        self._revision = 0
         self._file_versions = self._get_file_versions()
         self._check: Future[None] | None = None
         self._check_deadline = 0.0
         self._errors: list[Exception] = []
         self.value = load_value()
+
+    def invalidate_value(self) -> None:
+        """Make the next check load the value, whose other inputs have changed."""
+        self._revision += 1
 
     async def reload_value(self) -> T:
         """Return the value. If loading raises, `value` is kept and the next call tries again.
@@ -54,8 +59,8 @@ class ReloadedValue(Generic[T]):
             self._errors = [error]
         check.set_result(None)
 
-    def _get_file_versions(self) -> list[tuple[int, int, int] | None]:
-        return [_get_file_version(path) for path in self._paths]
+    def _get_file_versions(self) -> list[object]:
+        return [self._revision, *map(_get_file_version, self._paths)]
 
 
 def _get_file_version(path: str) -> tuple[int, int, int] | None:

@@ -15,6 +15,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from parallax_walk.config.ca_chain import verify_ca_chain
 from parallax_walk.config.keys import get_public_key
 from parallax_walk.config.manifest import MANIFEST_FORMAT_VERSION, Manifest
 from parallax_walk.config.manifest_validation import validate_manifest
@@ -32,6 +33,12 @@ class _Envelope(msgspec.Struct, frozen=True):
     format_version: int
     signature: bytes
     manifest: msgspec.Raw
+
+
+class _Signer(msgspec.Struct, frozen=True):
+    """The part of a manifest that is read before its signature is verified."""
+
+    ca_certificates: tuple[bytes, ...] = ()
 
 
 def sign_manifest(manifest: Manifest, ca_key: Ed25519PrivateKey) -> bytes:
@@ -57,8 +64,10 @@ def verify_manifest(signed: bytes, ca_certificate_pem: bytes) -> Manifest:
         raise ConfigurationError("the CA certificate is not a PEM certificate") from None
     signature, body = _decode_envelope(signed)
     try:
-        get_public_key(ca_certificate).verify(signature, _SIGNATURE_CONTEXT + body)
-    except InvalidSignature:
+        successors = msgspec.json.decode(body, type=_Signer).ca_certificates
+        signer = verify_ca_chain(ca_certificate, successors)[-1]
+        get_public_key(signer).verify(signature, _SIGNATURE_CONTEXT + body)
+    except (InvalidSignature, msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         raise ConfigurationError(
             "the manifest's signature is invalid: the file was edited, or another CA signed it"
         ) from None

@@ -1,5 +1,7 @@
 """Keeping the newest manifest, spreading it, and stopping when two histories of it appear."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from parallax_walk.config.manifest import Manifest, ManifestIdentifier
@@ -39,6 +41,7 @@ class ManifestKeeper:
         self._neighbors = neighbors
         self._stored_serial = context.manifest.serial
         self._offered_at: dict[int, float] = {}
+        self._listeners: list[Callable[[Manifest], None]] = []
         self.signed_manifest = signed_manifest
         stored = context.host.disk.store.read_value(CONFLICTING_MANIFESTS_KEY)
         signed_manifests = msgspec.msgpack.decode(stored, type=list[bytes]) if stored else []
@@ -56,6 +59,10 @@ class ManifestKeeper:
             item.identifier
             for item in (self._context.manifest, *self.conflicting_manifests.values())
         )
+
+    def add_listener(self, listener: Callable[[Manifest], None]) -> None:
+        """`listener` gets the manifest at the start, and each later one."""
+        self._listeners.append(listener)
 
     def get_stored_serial(self) -> int:
         if self._replica.writer.is_value_stored(MANIFEST_KEY):
@@ -81,6 +88,8 @@ class ManifestKeeper:
         manifest = self._context.manifest
         self._replica.writer.set_value(MANIFEST_KEY, self.signed_manifest)
         self._replica.writer.set_value(get_manifest_key(*manifest.identifier), self.signed_manifest)
+        for listener in self._listeners:
+            listener(manifest)
         recovery = select_history(manifest, self._replica.anchor).recovery
         self._replica.apply_input(InstallManifest(manifest.generation, recovery))
         # Only a recovery, or a later release before a downgrade, brings an unsupported record.

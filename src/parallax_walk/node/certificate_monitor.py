@@ -1,59 +1,58 @@
 """Whether the certificates that a site's links need are expired, revoked or replaced."""
 
 import contextlib
+import logging
 import time
 from collections.abc import Set
 from datetime import datetime
-
-from cryptography import x509
+from pathlib import Path
 
 from parallax_walk.config.keys import (
+    encode_certificate,
     get_certificate_serial,
     get_common_name,
     get_public_key,
     load_certificate,
 )
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.manifest_certificates import select_certificate
 from parallax_walk.config.node_config import NodeConfig
-from parallax_walk.config.reloading import ReloadedValue
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.overlay.tls import Credentials
 from parallax_walk.status import REKEY_FIX
+from parallax_walk.storage.files import write_file
 
-RENEWAL_FIX = "ask the authority to run `parallax consortium renew`, then replace certificate_file"
+RENEWAL_FIX = "ask the authority to run `parallax consortium renew`, and to push the manifest"
 NEW_KEY_FIX = (
     "install the new key, its certificate and the manifest that was last pushed, "
     "not a later one, and restart the node"
 )
-NEW_ROOT_FIX = "export the best adapter, and start a new consortium from it with a new authority"
+ROTATION_FIX = "ask the authority to run `parallax consortium rotate-ca`, and to push the manifest"
+
+
+logger = logging.getLogger(__name__)
 
 
 class CertificateMonitor:
-    def __init__(self, config: NodeConfig) -> None:
-        paths = (config.certificate_file, config.ca_file)
-
-        def load_certificates() -> list[x509.Certificate]:
-            # Raises for files that the links do not load either, such as another site's.
-            Credentials(config)
-            return [load_certificate(path) for path in paths]
-
-        self._certificates = ReloadedValue((*paths, config.key_file), load_certificates)
+    def __init__(self, config: NodeConfig, manifest: Manifest | None = None) -> None:
+        self.credentials = Credentials(config, manifest)
 
     async def reload_files(self) -> None:
         # Links keep using the old files while the new ones do not load.
         with contextlib.suppress(ConfigurationError):
-            await self._certificates.reload_value()
+            await self.credentials.reload_files()
 
     def get_expiry(self) -> tuple[datetime, str, str]:
         """Return the earlier expiry, the name of its certificate, and the remedy."""
-        site_expiry, ca_expiry = (item.not_valid_after_utc for item in self._certificates.value)
+        site_expiry = self.credentials.certificate.not_valid_after_utc
+        ca_expiry = self.credentials.ca_chain[-1].not_valid_after_utc
         if ca_expiry < site_expiry:
-            return ca_expiry, "the CA certificate", NEW_ROOT_FIX
+            return ca_expiry, "the CA certificate", ROTATION_FIX
         return site_expiry, "the site's certificate", RENEWAL_FIX
 
     def get_revocation_error(self, manifest: Manifest, revoked_serials: Set[str]) -> str | None:
         """`revoked_serials` are from neighbors, which send no manifest to a revoked site."""
-        certificate = self._certificates.value[0]
+        certificate = self.credentials.certificate
         serial = get_certificate_serial(certificate)
         public_key = get_public_key(certificate).public_bytes_raw()
         is_revoked = serial in revoked_serials or manifest.is_revoked(serial, public_key)
@@ -61,7 +60,7 @@ class CertificateMonitor:
 
     def get_replacement_error(self, manifest: Manifest, replaced_serials: Set[str]) -> str | None:
         """`replaced_serials` are from neighbors, which send no manifest to an older key."""
-        certificate = self._certificates.value[0]
+        certificate = self.credentials.certificate
         serial = get_certificate_serial(certificate)
         public_key = get_public_key(certificate).public_bytes_raw()
         is_replaced = serial in replaced_serials or any(
@@ -74,3 +73,14 @@ class CertificateMonitor:
         expiry, name, fix = self.get_expiry()
         is_expired = time.time() > expiry.timestamp()
         return f"{name} expired on {expiry:%Y-%m-%d}; {fix}" if is_expired else None
+
+
+def store_renewed_certificate(config: NodeConfig, manifest: Manifest) -> None:
+    """Update `certificate_file`, which a site needs once it has lost the stored manifest."""
+    path = Path(config.certificate_file).resolve()
+    try:
+        stored = load_certificate(path)
+        if (renewed := select_certificate(stored, manifest)) != stored:
+            write_file(path, encode_certificate(renewed))
+    except (OSError, ConfigurationError) as error:
+        logger.warning("certificate_not_stored", extra={"fields": {"cause": str(error)}})
