@@ -9,8 +9,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from parallax_walk.admin.certificates import create_ca_certificate, encode_certificate
+from parallax_walk.admin.certificates import create_ca_certificate
 from parallax_walk.cli.app import app
+from parallax_walk.config.keys import encode_certificate
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import CorruptDataError

@@ -14,6 +14,7 @@ from parallax_walk.cli.data import data_app
 from parallax_walk.cli.demo import run_demo_command
 from parallax_walk.cli.doctor import diagnose_site
 from parallax_walk.cli.evaluate import evaluate_version
+from parallax_walk.cli.fleet import show_fleet
 from parallax_walk.cli.import_adapter import import_adapter
 from parallax_walk.cli.multihost import multihost_app
 from parallax_walk.cli.node import start_node
@@ -27,6 +28,7 @@ NOTE_READING_COMMANDS = {"audit", "consortium", "data", "doctor"}
 
 app = create_app(SITE_DISTRIBUTION)
 app.command("node")(start_node)
+app.command("fleet")(show_fleet)
 app.command("doctor")(diagnose_site)
 app.command("evaluate")(evaluate_version)
 app.command("audit")(audit_ledger)

@@ -13,7 +13,7 @@ from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.messages import MemberReply, MemberRequest, Message, ProtocolMessage
 from parallax_walk.protocol.records import Ballot, LedgerRow, Rank, Record
 from parallax_walk.protocol.versions import EvaluationReport, Version
-from parallax_walk.status import PauseCause
+from parallax_walk.status import MemberReport, PauseCause
 
 
 class Advertisements(Message, frozen=True, tag=1):
@@ -188,6 +188,15 @@ class EvaluationReports(Message, frozen=True, tag=51):
     retry_count: int = 0
 
 
+class FleetRequest(Message, frozen=True, tag=100):
+    survey_id: int
+
+
+class FleetReply(Message, frozen=True, tag=101):
+    survey_id: int
+    report: MemberReport
+
+
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     ProtocolMessage
     | Advertisements
@@ -214,6 +223,8 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | KeepWeights
     | WeightsKept
     | AncestryRequest
+    | FleetRequest
+    | FleetReply
 )
 encode_message = msgspec.msgpack.Encoder().encode
 

@@ -25,6 +25,7 @@ from parallax_walk.engine.consensus.weight_keeper import WeightKeeper
 from parallax_walk.engine.consensus.witnessed_view import create_witnessed_view
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import SLOW_MESSAGE
+from parallax_walk.engine.fleet import FleetSurvey
 from parallax_walk.engine.gossip import Gossip
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.ledger.sync import LedgerSync
@@ -72,6 +73,7 @@ class SiteEngine:
         self._calls = calls = MemberCalls(context, replica)
         self._coordinator = Coordinator(context, replica, calls)
         self._weight_keeper = WeightKeeper(context, replica, weights)
+        self.fleet = FleetSurvey(context)
         self._surveys = Surveys(context, replica)
         self.notices = notices = Notices(context, replica)
         self._fork_checks = ForkChecks(context, replica, neighbors)

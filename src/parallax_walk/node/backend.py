@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
@@ -12,16 +13,18 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.engine import reporting, timeouts
 from parallax_walk.engine.disk_queue import DiskBusyError
+from parallax_walk.engine.fleet import ReportCallback, Reports
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.errors import ConfigurationError, ParallaxError, ReadRefusedError, StorageError
 from parallax_walk.node import provenance
 from parallax_walk.node.asyncio_host import AsyncioHost
-from parallax_walk.node.certificate_monitor import CertificateMonitor
+from parallax_walk.node.certificate_monitor import CertificateMonitor, store_renewed_certificate
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.versions import Version
+from parallax_walk.serving.fleet import create_member_report
 from parallax_walk.serving.model_card import ModelCard, SiteCredentials
-from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
+from parallax_walk.status import MemberReport, NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 
 T = TypeVar("T")
 
@@ -42,14 +45,17 @@ class SiteBackend:
     def __init__(self, site: SiteEngine, host: AsyncioHost, config: NodeConfig) -> None:
         self._site = site
         self._host = host
-        self._certificates = CertificateMonitor(config)
-        self._config = config
         self._provenance = provenance.Provenance(
             site.replica,
             host.disk.store.read_value(provenance.STORE_KEY),
             self.get_manifest,
             lambda: site.publisher.archive.versions,
         )
+        self._config = config
+        self._certificates = CertificateMonitor(config, site.context.manifest)
+        site.manifests.add_listener(self._apply_certificates)
+        self._report_tasks: set[asyncio.Task[None]] = set()
+        site.fleet.create_report = self._start_report
 
     def get_manifest(self) -> Manifest:
         return self._site.context.manifest
@@ -59,6 +65,12 @@ class SiteBackend:
 
     async def reload_certificates(self) -> None:
         await self._certificates.reload_files()
+
+    def _apply_certificates(self, manifest: Manifest) -> None:
+        self._certificates.credentials.set_manifest(manifest)
+        if manifest.certificates:
+            store = partial(store_renewed_certificate, self._config, manifest)
+            self._host.clock.start_daemon_job(store, lambda _: None)
 
     def get_status(self) -> NodeStatus:
         certificates, manifest, links = self._certificates, self.get_manifest(), self._host.links
@@ -94,6 +106,18 @@ class SiteBackend:
             msgspec.structs.replace(status, can_vote=status.site_id in voting_ids)
             for status in reporting.list_site_statuses(self._site)
         ]
+
+    def _start_report(self, callback: ReportCallback) -> None:
+        async def create_report() -> None:
+            await self.reload_certificates()
+            self._host.clock.invoke_callback(callback, create_member_report(self.get_status()))
+
+        self._report_tasks.add(task := asyncio.create_task(create_report()))
+        task.add_done_callback(self._report_tasks.discard)
+
+    async def collect_member_reports(self) -> dict[str, MemberReport]:
+        reports: Reports = await wait_for_callback(self._site.fleet.collect_reports)
+        return {self._site.context.get_site_id(site): item for site, item in reports.items()}
 
     def list_versions(self) -> list[VersionStatus]:
         return reporting.list_version_statuses(self._site)
@@ -148,7 +172,7 @@ class SiteBackend:
             raise StorageError(f"cannot sign the model card: {error}") from None
         if certificate.public_key() != key.public_key():
             raise StorageError(f"cannot sign the model card: {certificate_file} is for another key")
-        return SiteCredentials(key, certificate)
+        return SiteCredentials(key, certificate, self.get_manifest().ca_certificates)
 
     async def store_weights(self, weights: Weights) -> None:
         site = self._site

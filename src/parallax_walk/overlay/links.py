@@ -42,6 +42,7 @@ from parallax_walk.overlay.tls import (
     PeerIdentity,
     RefusedByPeerError,
     authorize_peer,
+    extend_identity,
 )
 
 logger = logging.getLogger(__name__)
@@ -84,7 +85,7 @@ class _Link(ConnectionHandler):
 
     def __init__(self, layer: "LinkLayer", neighbor: _Neighbor, handshake: Handshake) -> None:
         self.connection = handshake.connection
-        self.identity = handshake.identity
+        self.identity = extend_identity(handshake.identity, layer.manifest)
         self.queue = SendQueue(self.connection, neighbor.rate)
         self._layer = layer
         self._neighbor = neighbor
@@ -139,7 +140,7 @@ class LinkLayer:
         self._on_link_change = on_link_change
         self._on_outage_change = on_outage_change
         self._outages = OutageDetector()
-        self._credentials = Credentials(config)
+        self._credentials = Credentials(config, manifest)
         self._boot_id = secrets.randbits(63)
         self._counters = Counter(dict.fromkeys(_COUNTER_NAMES, 0))
         self._scheduler = Scheduler(time.monotonic, self._call_later, self._counters)
@@ -177,6 +178,7 @@ class LinkLayer:
 
     def update_manifest(self, manifest: Manifest) -> None:
         self.manifest = manifest
+        self._credentials.set_manifest(manifest)
         specs = {spec.site: spec for spec in list_neighbors(self._config, manifest, self._site)}
         self._neighbor_indexes = {spec.site_id: site for site, spec in specs.items()}
         adapter_size = 4 * manifest.model.parameter_count
@@ -190,6 +192,7 @@ class LinkLayer:
             neighbor.spec = specs.get(site, neighbor.spec)
             neighbor.rate.set_rate(neighbor.spec.mbit_s, time.monotonic())
             if neighbor.link is not None:
+                neighbor.link.identity = extend_identity(neighbor.link.identity, manifest)
                 try:
                     self.authorize_identity(neighbor.link.identity)
                 except LinkRefusedError as error:

@@ -73,7 +73,7 @@ async def probe_neighbor(
     if address is None:
         return ProbeResult(None, "the neighbor is outbound-only and cannot be dialed")
     prober = _Prober(manifest, {spec.site_id: spec.site for spec in specs.values()})
-    handshake = Handshake(prober, Credentials(config), Counter(), timeout_s, neighbor)
+    handshake = Handshake(prober, Credentials(config, manifest), Counter(), timeout_s, neighbor)
     error = await handshake.dial_address(address, specs[neighbor].proxy_url)
     handshake.connection.abort_connection(LinkRefusedError("probe finished"))
     if error is not None:

@@ -1,13 +1,22 @@
 """Mutual TLS 1.3 under the consortium CA, and the manifest's checks on a peer's certificate."""
 
+import os
 import ssl
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from cryptography import x509
 
-from parallax_walk.config.keys import get_certificate_serial, get_common_name, get_public_key
+from parallax_walk.config.ca_chain import verify_ca_chain
+from parallax_walk.config.keys import (
+    encode_certificate,
+    get_certificate_serial,
+    get_common_name,
+    get_public_key,
+    load_certificate,
+)
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.manifest_certificates import find_certificate, select_certificate
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.reloading import ReloadedValue
 from parallax_walk.errors import ConfigurationError, ParallaxError
@@ -61,6 +70,13 @@ def parse_identity(certificate_der: bytes) -> PeerIdentity:
         get_certificate_serial(certificate),
         certificate.not_valid_after_utc.timestamp(),
     )
+
+
+def extend_identity(identity: PeerIdentity, manifest: Manifest) -> PeerIdentity:
+    """A link outlasts the certificate of its handshake if `manifest` has renewed that."""
+    renewed = find_certificate(manifest, identity.public_key)
+    expires_at = renewed.not_valid_after_utc.timestamp() if renewed else identity.expires_at
+    return identity._replace(expires_at=max(expires_at, identity.expires_at))
 
 
 def authorize_peer(identity: PeerIdentity, manifest: Manifest, neighbors: dict[str, int]) -> int:
@@ -120,32 +136,65 @@ class TlsSession:
             yield plaintext
 
 
-class Credentials:
-    """The site's TLS contexts, loaded from the key, certificate and CA files."""
+class _LoadedCredentials(NamedTuple):
+    # By whether this end is the server.
+    contexts: dict[bool, ssl.SSLContext]
+    certificate: x509.Certificate
+    # The root first, and the current CA last.
+    ca_chain: list[x509.Certificate]
 
-    def __init__(self, config: NodeConfig) -> None:
+
+class Credentials:
+    """The site's TLS contexts, from its key, certificate and CA files, and from the manifest."""
+
+    def __init__(self, config: NodeConfig, manifest: Manifest | None = None) -> None:
         self._paths = (config.certificate_file, config.key_file, config.ca_file)
-        self._contexts = ReloadedValue(self._paths, self._create_contexts)
+        self._manifest = manifest
+        self._loaded = ReloadedValue(self._paths, self._load_credentials)
+
+    @property
+    def certificate(self) -> x509.Certificate:
+        return self._loaded.value.certificate
+
+    @property
+    def ca_chain(self) -> list[x509.Certificate]:
+        return self._loaded.value.ca_chain
+
+    def set_manifest(self, manifest: Manifest) -> None:
+        """It takes effect in the next `reload_files`."""
+        if manifest is not self._manifest:
+            self._manifest = manifest
+            self._loaded.invalidate_value()
 
     async def reload_files(self) -> None:
         """Load the files if they changed. On ConfigurationError the old contexts stay in use."""
-        await self._contexts.reload_value()
+        await self._loaded.reload_value()
 
     def create_session(self, server_side: bool) -> TlsSession:
-        return TlsSession(self._contexts.value[server_side], server_side)
+        return TlsSession(self._loaded.value.contexts[server_side], server_side)
 
-    def _create_contexts(self) -> dict[bool, ssl.SSLContext]:
+    def _load_credentials(self) -> _LoadedCredentials:
+        (certificate_file, _, ca_file), manifest = self._paths, self._manifest
         try:
-            return {side: self._create_context(side) for side in (False, True)}
-        except OSError as error:
+            certificate = select_certificate(load_certificate(certificate_file), manifest)
+            successors = manifest.ca_certificates if manifest else ()
+            ca_chain = verify_ca_chain(load_certificate(ca_file), successors)
+            # `ssl` loads a chain only from a file, and the site's directory may be read-only.
+            with open(os.memfd_create("certificates"), "wb", buffering=0) as file:
+                file.write(b"".join(map(encode_certificate, (certificate, *ca_chain[:0:-1]))))
+                path = f"/proc/self/fd/{file.fileno()}"
+                contexts = {x: self._create_context(x, path, ca_chain) for x in (False, True)}
+        except (OSError, ConfigurationError) as error:
             raise ConfigurationError(
                 "cannot load certificate_file {}, key_file {} and ca_file {}: {}".format(
                     *self._paths, error
                 )
             ) from error
+        return _LoadedCredentials(contexts, certificate, ca_chain)
 
-    def _create_context(self, server_side: bool) -> ssl.SSLContext:
-        certificate_file, key_file, ca_file = self._paths
+    def _create_context(
+        self, server_side: bool, chain_file: str, ca_chain: list[x509.Certificate]
+    ) -> ssl.SSLContext:
         context = ssl.SSLContext(
             ssl.PROTOCOL_TLS_SERVER if server_side else ssl.PROTOCOL_TLS_CLIENT
         )
@@ -153,8 +202,10 @@ class Credentials:
         # A site is identified by its key in the manifest, never by the address that was dialed.
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
+        # A successor of the CA stays trusted after the root has expired.
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         if server_side:
             context.num_tickets = 0
-        context.load_verify_locations(ca_file)
-        context.load_cert_chain(certificate_file, key_file, password="")
+        context.load_verify_locations(cadata=b"".join(map(encode_certificate, ca_chain)).decode())
+        context.load_cert_chain(chain_file, self._paths[1], password="")
         return context

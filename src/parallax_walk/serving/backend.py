@@ -7,7 +7,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.model_card import ModelCard, SiteCredentials
-from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
+from parallax_walk.status import MemberReport, NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 
 
 class NodeBackend(Protocol):
@@ -25,6 +25,9 @@ class NodeBackend(Protocol):
         """Return the newest committed record, and the seconds since this site learned of it."""
 
     def list_sites(self) -> list[SiteStatus]: ...
+
+    async def collect_member_reports(self) -> dict[str, MemberReport]:
+        """Ask the reachable members, and return the reports of those that answer, by site id."""
 
     def list_versions(self) -> list[VersionStatus]:
         """Return the published versions on this site's disk, oldest first."""

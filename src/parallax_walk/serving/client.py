@@ -38,7 +38,7 @@ from parallax_walk.serving.wire import (
     format_adapter_name,
     format_model_name,
 )
-from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
+from parallax_walk.status import FleetSite, NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 
 Result = TypeVar("Result")
 AddFiles = Callable[[Path], None]
@@ -196,6 +196,10 @@ class Client:
 
     def list_sites(self) -> list[SiteStatus]:
         return self._get_json("/admin/sites", list[SiteStatus])
+
+    def list_fleet(self) -> list[FleetSite]:
+        """Ask every member for its state. Those with problems come first."""
+        return self._get_json("/admin/fleet", list[FleetSite])
 
     def read_ledger(self, first_slot: int, limit: int) -> list[Record]:
         """Return up to `limit` stored records from `first_slot` on. Slots may be missing."""

@@ -1,16 +1,18 @@
 """An export's model card, which the exporting site signs. See journal/provenance.md."""
 
 import hashlib
+from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
+from parallax_walk.config.ca_chain import is_issued_by, verify_ca_chain
 from parallax_walk.errors import ConfigurationError, CorruptDataError
 from parallax_walk.serving.wire import CARD_FILE_NAME, PROVENANCE_FILE_NAME
 
@@ -51,6 +53,8 @@ class ModelCard(msgspec.Struct, frozen=True):
 class SiteCredentials(NamedTuple):
     key: Ed25519PrivateKey
     certificate: x509.Certificate
+    # The CA's successors, as in the manifest.
+    ca_certificates: tuple[bytes, ...] = ()
 
 
 class _Envelope(msgspec.Struct, frozen=True):
@@ -58,6 +62,7 @@ class _Envelope(msgspec.Struct, frozen=True):
     card: msgspec.Raw
     signature: bytes
     certificate: str
+    ca_certificates: tuple[bytes, ...] = ()
 
 
 def write_model_card(directory: Path, card: ModelCard, credentials: SiteCredentials) -> None:
@@ -67,7 +72,8 @@ def write_model_card(directory: Path, card: ModelCard, credentials: SiteCredenti
     body = msgspec.json.encode(msgspec.structs.replace(card, files=files))
     certificate = credentials.certificate.public_bytes(Encoding.PEM).decode()
     signature = credentials.key.sign(_SIGNATURE_CONTEXT + body)
-    envelope = msgspec.json.encode(_Envelope(msgspec.Raw(body), signature, certificate))
+    fields = msgspec.Raw(body), signature, certificate, credentials.ca_certificates
+    envelope = msgspec.json.encode(_Envelope(*fields))
     (directory / PROVENANCE_FILE_NAME).write_bytes(msgspec.json.format(envelope) + b"\n")
 
 
@@ -87,12 +93,11 @@ def verify_export(directory: Path, ca_path: Path) -> ModelCard:
         certificate = x509.load_pem_x509_certificate(envelope.certificate.encode())
     except (msgspec.DecodeError, ValueError, RecursionError, x509.InvalidVersion) as error:
         raise CorruptDataError(f"{path} is damaged: {error}") from None
-    try:
-        certificate.verify_directly_issued_by(ca_certificate)
-    except (InvalidSignature, UnsupportedAlgorithm, ValueError, TypeError):
-        raise CorruptDataError(
-            f"{path} is not from a site of the consortium of {ca_path}"
-        ) from None
+    ca_chain = []
+    with suppress(ConfigurationError):
+        ca_chain = verify_ca_chain(ca_certificate, envelope.ca_certificates)
+    if not is_issued_by(certificate, ca_chain):
+        raise CorruptDataError(f"{path} is not from a site of the consortium of {ca_path}")
     key, names = certificate.public_key(), [item.value for item in certificate.subject]
     try:
         if not isinstance(key, Ed25519PublicKey) or card.exported_by not in names:

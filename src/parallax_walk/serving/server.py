@@ -19,6 +19,7 @@ from parallax_walk.serving.body_writer import MAX_INLINE_BODY_BYTES, send_body
 from parallax_walk.serving.completion_routes import CompletionRoutes
 from parallax_walk.serving.connections import ConnectionAcceptor, get_connection
 from parallax_walk.serving.dashboard_routes import DashboardRoutes
+from parallax_walk.serving.fleet import FleetRoutes
 from parallax_walk.serving.ledger_reader import LedgerReader
 from parallax_walk.serving.ledger_summary import LedgerSummarizer
 from parallax_walk.serving.listener import create_tls_context, parse_listen_address
@@ -123,6 +124,7 @@ class ApiServer:
         dashboard = DashboardRoutes(
             self._backend, self._authenticator, self._summarizer, self._ages
         )
+        fleet = FleetRoutes(self._backend, self._summarizer, self._ages)
         evaluations = LocalEvaluationRoutes(self._backend, reader)
         routes: list[tuple[str, str, Access, Handler]] = [
             ("GET", "/healthz", "public", probes.check_health),
@@ -136,6 +138,8 @@ class ApiServer:
             ("GET", "/metrics", "analyst", self._metrics.export_metrics),
             ("GET", "/admin/status", "analyst", admin.get_status),
             ("GET", "/admin/sites", "analyst", admin.list_sites),
+            ("GET", "/admin/fleet", "analyst", fleet.list_sites),
+            ("GET", "/metrics/fleet", "analyst", fleet.export_metrics),
             ("GET", "/admin/ledger", "operator", admin.read_ledger),
             ("GET", "/admin/manifest", "operator", admin.get_manifest),
             ("GET", "/admin/manifests", "operator", admin.list_manifests),

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from parallax_walk.admin import certificates
-from parallax_walk.config.keys import get_certificate_serial
+from parallax_walk.config.keys import encode_certificate, get_certificate_serial
 from parallax_walk.config.manifest import Link, Manifest, Site, WalkSettings
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
@@ -105,7 +105,7 @@ class Network:
         self._port_reservations: list[socket.socket] = []
         self._ca_key = Ed25519PrivateKey.generate()
         self._ca_certificate = certificates.create_ca_certificate(self._ca_key)
-        (directory / "ca.crt").write_bytes(certificates.encode_certificate(self._ca_certificate))
+        (directory / "ca.crt").write_bytes(encode_certificate(self._ca_certificate))
         sites = []
         for site in range(site_count):
             self.ports.append(self._reserve_port())
@@ -135,7 +135,7 @@ class Network:
             f"s{site}", key.public_key(), ca_key, self._ca_certificate, validity
         )
         (self.directory / f"{site}.key").write_bytes(certificates.encode_private_key(key))
-        (self.directory / f"{site}.crt").write_bytes(certificates.encode_certificate(certificate))
+        (self.directory / f"{site}.crt").write_bytes(encode_certificate(certificate))
         self.serials[site] = get_certificate_serial(certificate)
         return key.public_key().public_bytes_raw()
 

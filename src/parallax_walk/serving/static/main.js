@@ -4,6 +4,7 @@ import { describeError, fetchJson, hasApiKey, setApiKey } from "./api.js";
 import { drawCurve } from "./curve.js";
 import { formatCount, formatDuration, getElement, setText } from "./dom.js";
 import { showEvaluation, startEvaluation } from "./evaluation.js";
+import "./fleet.js";
 import { NetworkMap } from "./map.js";
 import { clearNodeErrors } from "./prompt.js";
 import { isCutOff, showStatus, showWalkState } from "./status.js";
