@@ -233,7 +233,7 @@ def list_term_ends(simulation):
 
 
 def test_new_acceptor_has_the_weights_before_it_is_named(monkeypatch):
-    monkeypatch.setattr(committee, "TERM_DURATION_MS", 3000)
+    monkeypatch.setattr(committee, "TERM_DEADLINE_COUNT", 0.1)
     simulation = create_simulation()
     known_count = len(list_term_ends(simulation))
     assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].learner is not None, 5)
@@ -255,7 +255,7 @@ def test_learner_that_cannot_keep_up_is_not_named(monkeypatch):
     Traffic(simulation).is_lost = lambda site, neighbor, message: (
         site == learner and isinstance(message, WeightsRequest)
     )
-    monkeypatch.setattr(committee, "TERM_DURATION_MS", 3000)
+    monkeypatch.setattr(committee, "TERM_DEADLINE_COUNT", 0.1)
     simulation.loop.run_for(7)
     learners = Counter(record.learner for record in simulation.checker.chosen)
     assert learners[learner] and simulation.checker.chosen[-1].learner in (None, learner)

@@ -292,9 +292,12 @@ class DiffLog:
             self._chain_length = len(files.get_lineage(newest.weights_hash)) - uncommitted_count
 
     def _needs_weights(self, record: Record) -> bool:
-        diff_hash = get_diff_hash(record)
-        is_unlinked = record.weights_hash in self._unlinked_hashes
-        return diff_hash is None or is_unlinked or self._pool.has_failed(diff_hash)
+        """Return whether no diff that is on its way will give the weights of `record`."""
+        return (
+            record.hash not in self._unlogged
+            or record.weights_hash in self._unlinked_hashes
+            or self._pool.has_failed(get_diff_hash(record) or b"")
+        )
 
     def _store_weights(self, chain: Chain) -> None:
         if self._weights.require_tail(FETCH_PURPOSE, chain, ACCEPTOR_PRIORITY):

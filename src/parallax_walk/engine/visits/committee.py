@@ -9,9 +9,11 @@ from parallax_walk.protocol.committees import UNKNOWN_VOTER_ID
 from parallax_walk.protocol.records import Committee, Record, Voter, get_quorum_size
 from parallax_walk.walk import placement
 
-# With lookahead, in the walk's time: the length of a term, the least time between two attempts to
-# improve the committee, and the time that a learner has besides its download.
-TERM_DURATION_MS, MIN_CHANGE_INTERVAL_MS, LEARNER_TIMEOUT_MS = 60_000, 2_000, 15_000
+# With lookahead a term lasts this many visit deadlines, so that few diffs are staged twice.
+TERM_DEADLINE_COUNT = 2
+# In the walk's time: the least time between two attempts to improve the committee, and the time
+# that a learner has besides its download.
+MIN_CHANGE_INTERVAL_MS, LEARNER_TIMEOUT_MS = 2_000, 15_000
 
 
 class CommitteeFields(NamedTuple):
@@ -54,7 +56,7 @@ def plan_committee(
             elapsed_ms >= MIN_CHANGE_INTERVAL_MS
             and not parent.slot % placement.SPREAD_REBALANCE_SLOTS
         ):
-            is_due = elapsed_ms >= TERM_DURATION_MS
+            is_due = elapsed_ms >= 1000 * TERM_DEADLINE_COUNT * manifest.walk.visit_deadline_s
             improved = placement.improve_committee(view, usable, is_due, parent.hash, slow_sites)
             if improved != usable:
                 return CommitteeFields(None, improved[-1], parent.walk_time_ms)

@@ -18,6 +18,9 @@ FLEET_SITE_COUNT_WEIGHTS = {(3, 4): 6, (5, 7): 14, (8, 13): 25, (14, 20): 50, (2
 LARGE_SITE_COUNT = 100
 # "auto" is drawn about as often as all fixed depths together.
 LOOKAHEAD_DEPTHS: tuple[LookaheadDepth, ...] = (*range(25), *("auto",) * 14)
+# Schedules with every kind of fault and any size have lookahead more often, and some a deep one.
+LOOKAHEAD_PROBABILITY, MIXED_LOOKAHEAD_PROBABILITY, DEEP_PROBABILITY = 0.25, 0.5, 0.05
+DEEP_DEPTHS, DEEP_SITE_COUNTS = (32, 64, 256), range(28, 45)
 # With the default rate and steps, "auto" adds a site in every 40, 8 or 2 steps.
 DELAY_TOLERANCES = (0.016, 0.08, 0.32)
 # In bytes. 600 sites have a manifest of about 300 kB, and 2,000 sites one of 1 MB.
@@ -192,6 +195,10 @@ def draw_schedule(
     has_fleet_faults = kinds is None and fleet.random() < FLEET_PROBABILITY
     weights = FLEET_SITE_COUNT_WEIGHTS if has_fleet_faults else SITE_COUNT_WEIGHTS
     [(min_count, max_count)] = random.choices(list(weights), list(weights.values()))
+    is_mixed, deep = kinds is None and site_count is None, Random(f"deep {seed}")
+    deep_depth = deep.choice(DEEP_DEPTHS) if is_mixed and deep.random() < DEEP_PROBABILITY else 0
+    if deep_depth:
+        site_count = deep.choice(DEEP_SITE_COUNTS)
     site_count = site_count or Random(f"size {seed}").randint(min_count, max_count)
     sites, links = _draw_topology(random, site_count)
     train_ms = random.choice(
@@ -221,7 +228,8 @@ def draw_schedule(
     drift = random.choice([0.0, 0.0, 0.01, 0.3])
     has_short_retention = Random(f"retention {seed}").random() < 0.3
     lookahead = Random(f"lookahead {seed}")
-    has_lookahead = lookahead.random() < 0.25
+    probability = MIXED_LOOKAHEAD_PROBABILITY if is_mixed else LOOKAHEAD_PROBABILITY
+    has_lookahead = lookahead.random() < probability
     # A generator of their own keeps the network of a seed stable when the faults change.
     faults = _draw_faults(Random(f"faults {seed}"), kinds, duration_s)
     if has_fleet_faults:
@@ -238,7 +246,7 @@ def draw_schedule(
         ledger_retention_slots=random.choice([8, 40]) if has_short_retention else None,
         retained_version_count=1 if has_short_retention else 4,
         manifest_size=Random(f"manifest {seed}").choice(MANIFEST_SIZES),
-        lookahead_depth=lookahead.choice(LOOKAHEAD_DEPTHS) if has_lookahead else 0,
+        lookahead_depth=deep_depth or (lookahead.choice(LOOKAHEAD_DEPTHS) if has_lookahead else 0),
         delay_tolerance=Random(f"tolerance {seed}").choice(DELAY_TOLERANCES),
         lookahead_changes=tuple(
             (lookahead.uniform(0, duration_s), lookahead.choice(LOOKAHEAD_DEPTHS))
