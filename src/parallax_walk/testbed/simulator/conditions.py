@@ -36,6 +36,9 @@ def has_quorums(simulation: Simulation, connected: Set[int], writable: Set[int])
     has_answers = has_threshold(memberships, counted, get_answer_count)
     can_replace = (has_all and is_intact) or (has_answers and (has_all or not anchor.is_founding))
     can_replace &= has_threshold([members], writable, get_answer_count)
+    # New acceptors save nothing if the members without state can never count again.
+    can_admit = anchor.is_founding or absent_count < quorum_size
+    can_replace &= can_admit or has_threshold(memberships[:1], counted, get_witness_count)
 
     unfenced = {site for site in writable if not states[site].awaits_replacement}
     acceptors = [voter for voter in committee if voter.site in unfenced]
@@ -45,10 +48,6 @@ def has_quorums(simulation: Simulation, connected: Set[int], writable: Set[int])
         for voter in acceptors
     )
     can_certify = len(acceptors) >= quorum_size and continuous_count > len(committee) - quorum_size
-    can_rejoin = (
-        anchor.is_founding
-        or absent_count < quorum_size
-        or has_threshold(memberships[:1], counted & unfenced, get_witness_count)
-    )
+    can_rejoin = can_admit or has_threshold(memberships[:1], counted & unfenced, get_witness_count)
     can_witness = can_rejoin and has_threshold(memberships, unfenced, get_witness_count)
     return can_replace or (can_certify and can_witness)
