@@ -3,6 +3,7 @@
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.log.messages import StagedChunk
 from parallax_walk.engine.messages import DiffChunk, WeightsChunk, WeightsRequest
 from parallax_walk.overlay.router import TOKEN_PRIORITY
 from parallax_walk.protocol.records import Kind
@@ -67,7 +68,7 @@ def test_holder_that_cannot_receive_a_version_leaves_the_rollback_to_another(tra
 
 def drop_sent_weights(simulation, site):
     for other in simulation.list_others([site]):
-        for message_type in (DiffChunk, WeightsChunk):
+        for message_type in (DiffChunk, StagedChunk, WeightsChunk):
             handlers = simulation.hosts[other].engine.context.network._handlers[message_type]
             handlers[:] = [
                 lambda origin, message, handler=handler: origin == site or handler(origin, message)
@@ -101,41 +102,26 @@ def test_request_for_a_discarded_update_does_not_delay_the_next_fetch(monkeypatc
     assert any(next_hash in request.weights_hashes for request in requests)
 
 
-def test_acceptor_that_gives_way_is_no_receiver_in_that_election():
-    simulation = ScriptedSimulation(7)
-    site = simulation.list_acceptors()[0]
-    drop_sent_weights(simulation, site)
-    assert simulation.loop.run_until(lambda: simulation.event_counts["visit_failed"], 60)
-    simulation.loop.run_for(0.5)
-    assert site not in simulation.hosts[site].engine.context.topology.get_view().trainable
-    simulation.wait_for_saves(2)
-    regenerations = [item for item in simulation.checker.chosen if item.kind is Kind.REGENERATE]
-    assert regenerations[-1].next_holder.site != site
-    assert site in simulation.hosts[site].engine.context.topology.get_view().trainable
-
-
-def list_failed_sites(simulation):
-    """Return a list that gains the site of each later `visit_failed` event."""
-    sites = []
-    simulation.listeners.append(
-        lambda now, site, event, fields: event == "visit_failed" and sites.append(site)
-    )
-    return sites
-
-
 @pytest.mark.parametrize("lookahead_depth", [0, 3])
 @pytest.mark.parametrize("role", ["first_acceptor", "last_acceptor", "other"])
-def test_site_that_cannot_send_weights_leaves_the_route(role, lookahead_depth):
+def test_site_that_cannot_send_weights_costs_at_most_two_regenerations(role, lookahead_depth):
     simulation = ScriptedSimulation(8, walk=WalkSettings(), lookahead_depth=lookahead_depth)
     acceptors = simulation.list_acceptors()
     sites = {"first_acceptor": acceptors[:1], "last_acceptor": acceptors[-1:]}
     (site,) = sites.get(role, simulation.list_others(acceptors))
-    failed_sites = list_failed_sites(simulation)
     drop_sent_weights(simulation, site)
-    # The second failure costs 8 rounds, and the third more than the rest of these 15.
     simulation.wait_for_saves(15 * 7, timeout_s=300)
-    assert simulation.event_counts["regenerated"] == 3
-    assert failed_sites == [site] * 3
+    regenerations = [item for item in simulation.checker.chosen if item.kind is Kind.REGENERATE]
+    if lookahead_depth:
+        # Its diff is never staged, so it passes.
+        assert {item.author for item in simulation.checker.chosen if item.kind is Kind.PASS} == {
+            site
+        }
+        assert regenerations == []
+    else:
+        assert simulation.event_counts["regenerated"] == 2
+        assert simulation.list_excluded_sites() == [site]
+        assert regenerations[-1].next_holder.site != site
 
 
 def test_update_that_an_outage_discards_is_no_failed_visit():
@@ -148,3 +134,4 @@ def test_update_that_an_outage_discards_is_no_failed_visit():
     simulation.wait_for_saves(30)
     assert simulation.event_counts["regenerated"] == 1
     assert simulation.event_counts["visit_failed"] == 0
+    assert simulation.list_excluded_sites() == []

@@ -11,9 +11,7 @@ from parallax_walk.node.removal_monitor import POLL_INTERVAL_S, RemovalMonitor
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.waiting import wait_until
 from tests.admin.consortia import run_command
-from tests.engine.test_failing_candidate import drop_sent_weights
 from tests.simulator.scripted import ScriptedSimulation
-from tests.simulator.test_lookahead import get_newest_route
 
 
 def test_removal_is_noticed_and_reading_is_not(tmp_path):
@@ -59,11 +57,15 @@ def test_early_result_is_dropped_and_trained_again():
     ("has_removal", "starts_next_visit"), [(False, False), (True, False), (True, True)]
 )
 def test_discarded_result_is_not_proposed_again_after_a_removal(has_removal, starts_next_visit):
-    # A site that waits for its reservation yields, and then has no update to discard.
+    # A site that waits for its reservation passes, and then has no update to discard.
     privacy = PrivacySettings(enabled=False)
     simulation, losses = ScriptedSimulation(8, lookahead_depth=16, privacy=privacy), []
     simulation.wait_for_saves(30)
-    predecessor, site = get_newest_route(simulation)[1:3]
+    site = next(item for item in simulation.sites if item not in simulation.list_acceptors())
+    lookahead, outbound = (
+        simulation.hosts[site].engine._lookahead,
+        simulation.links.list_crossing([site]),
+    )
     trainer, is_removal_noticed = simulation.hosts[site].trainer, False
     start_visit = trainer.start_visit
 
@@ -74,22 +76,39 @@ def test_discarded_result_is_not_proposed_again_after_a_removal(has_removal, sta
 
     def record_update(now, author, event, fields):
         nonlocal is_removal_noticed
-        if author == site and event == "proposed" and fields["kind"] == "update":
+        if starts and author == site and event == "proposed" and fields["kind"] == "update":
             # The simulated loss is random, so it identifies a result.
             losses.append(fields["loss"])
             is_removal_noticed = has_removal and len(losses) == 1
             if not starts_next_visit:
-                simulation.hosts[site].engine._lookahead._may_start_visit = lambda _: False
+                lookahead._may_start_visit = lambda _: False
 
     trainer.start_visit = reset_monitor_and_start_visit
     trainer.has_removed_notes = lambda: is_removal_noticed
+    # The site's proposal is lost, and an election replaces its record.
+    proposer = simulation.hosts[site].engine._proposer
+    propose, starts, require = proposer.propose, [], lookahead._weights.require
+
+    def cut_links_and_propose(event, *arguments):
+        if starts and not losses and event.child.record.visit:
+            simulation.links.set_cut(outbound, True)
+        propose(event, *arguments)
+
+    def require_or_repeat_weights(schedule):
+        if len(losses) == 1 and starts_next_visit:
+            return starts[-1]
+        start = require(schedule)
+        starts.extend(filter(None, [start]))
+        return start
+
+    assert simulation.loop.run_until(lambda: not lookahead._visit, 5)
+    proposer.propose, lookahead._weights.require = cut_links_and_propose, require_or_repeat_weights
     simulation.listeners.append(record_update)
-    # The election discards the update of `predecessor` and every later record.
-    drop_sent_weights(simulation, predecessor)
     assert simulation.loop.run_until(lambda: losses, 5)
     if starts_next_visit:
         assert simulation.loop.run_until(lambda: not is_removal_noticed, 1)
-    simulation.stop_sites([predecessor])
+    assert simulation.loop.run_until(lambda: simulation.event_counts["regenerated"], 10)
+    simulation.links.set_cut(outbound, False)
     assert simulation.loop.run_until(lambda: len(losses) > 1, 30)
     assert simulation.event_counts["regeneration_started"]
     assert (losses[1] == losses[0]) != has_removal

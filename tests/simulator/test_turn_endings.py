@@ -87,7 +87,7 @@ def test_holder_does_not_replace_a_dropped_early_visit_outside_its_training_hour
     host, lookahead = simulation.hosts[site], simulation.hosts[site].engine._lookahead
     chain = host.engine.replica.latest.chain
     host.trainer.is_ready, host.trainer.has_removed_notes = lambda: False, lambda: True
-    assert lookahead.require_visit(chain, decode_walk_state(chain.entries[-1].walk_state)) is None
+    assert lookahead.require_visit(chain) is None
 
 
 @pytest.mark.parametrize("lookahead_depth", [0, 2])

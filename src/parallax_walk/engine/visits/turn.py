@@ -43,7 +43,7 @@ PLANNING_DELAY_S = 0.002
 TIMER_MARGIN_S = 0.001
 # A visit that holds the token ends this long after its deadline, plus its wait for witnesses.
 # That is just after the trainer would have killed its worker.
-HELD_VISIT_MARGIN_S = 2.5
+HELD_VISIT_MARGIN_S = 2.2
 MISSING_WEIGHTS_MESSAGE = "the weights did not arrive"
 OVERDUE_MESSAGE = "the visit gave no result by walk.visit_deadline_s"
 
