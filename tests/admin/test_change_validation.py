@@ -55,7 +55,7 @@ def test_longer_sequence_needs_only_the_configuration_of_the_model(
 
 def test_depth_is_bounded_under_any_signed_delay_tolerance():
     settings = TrainingSettings(lookahead_depth="auto", delay_tolerance=1e308)
-    assert all(0 <= settings.get_lookahead_depth(step) <= 24 for step in (0, 1, 1000))
+    assert all(0 <= settings.get_lookahead_depth(step) <= 4096 for step in (0, 1, 1000))
 
 
 def test_repeated_command_completes_an_interrupted_signature(authority):

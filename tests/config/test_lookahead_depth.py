@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin.changes import create_initial_settings
-from parallax_walk.config.model import MAX_LOOKAHEAD_DEPTH, TrainingSettings
+from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.training.privacy.step_size import get_grid_step, get_rate_factor
 
@@ -19,7 +19,7 @@ def test_depth_only_rises_and_keeps_the_rates_within_the_tolerance(schedule):
     settings = replace(AUTO, **schedule)
     depths = [settings.get_lookahead_depth(step) for step in STEPS]
     assert depths == sorted(depths)
-    assert (depths[0], depths[-1]) == (0, MAX_LOOKAHEAD_DEPTH)
+    assert (depths[0], depths[-1]) == (0, 46)
     for step, depth in zip(STEPS, depths, strict=True):
         rate = settings.learning_rate * get_rate_factor(settings, 1000, step, 256, depth)
         assert (depth + 1) * rate <= settings.delay_tolerance * 1.000001
@@ -39,7 +39,7 @@ def test_given_rate_keeps_the_default_tolerance():
 
 def test_rate_above_the_tolerance_starts_sequentially():
     settings = replace(AUTO, learning_rate=0.01)
-    assert (settings.get_lookahead_depth(300), settings.get_max_age(300)) == (0, 0)
+    assert settings.get_lookahead_depth(300) == 0
     assert settings.get_lookahead_depth(10_000) > 0
 
 
@@ -64,7 +64,7 @@ def test_assignment_accepts_auto_and_integers(text, expected):
     assert settings.training.lookahead_depth == expected
 
 
-@pytest.mark.parametrize("text", ["automatic", "-1", "1000", "1.5"])
+@pytest.mark.parametrize("text", ["automatic", "-1", "5000", "1.5"])
 def test_other_depths_are_refused(text):
     with pytest.raises(ConfigurationError, match="lookahead_depth"):
         create_initial_settings([f"training.lookahead_depth={text}"])

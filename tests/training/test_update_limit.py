@@ -22,6 +22,7 @@ from parallax_walk.training.privacy.visit import PrivateTrainer
 from parallax_walk.training.replay import load_model
 from parallax_walk.training.trainer import VisitRequest
 from parallax_walk.training.update_limit import check_update, compute_norm_limit, measure_distance
+from parallax_walk.walk.bounds import get_max_start_age
 from tests.training.test_private_visit import NOTES, SETTINGS, run_visit
 from tests.workers.worker_setup import MODEL
 
@@ -57,7 +58,7 @@ def test_healthy_update_is_within_the_limit(tmp_path, seed, is_private):
     )
     weights = create_initial_weights(MODEL, settings)
     for step in (0, 7, 60, 20_000):
-        age = generator.randint(0, settings.get_max_start_age(step))
+        age = generator.randint(0, get_max_start_age(settings.get_lookahead_depth(step)))
         request = VisitRequest(
             weights.values, weights.grid_step, settings, step, 0, math.inf, age=age
         )
