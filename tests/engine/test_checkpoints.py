@@ -74,6 +74,8 @@ def get_mean_age(updates):
 def test_cohort_shares_one_delta_from_its_previous_checkpoint(monkeypatch, no_tail):
     simulation = RecordedSimulation(monkeypatch)
     simulation.run_updates(2 * SITE_COUNT)
+    simulation.chunks.clear()
+    simulation.run_updates(3 * SITE_COUNT // 2)
     earlier = {(site, chunk.weights_hash) for site, chunk in simulation.chunks}
     simulation.chunks.clear()
     simulation.run_updates(SITE_COUNT)
@@ -81,7 +83,7 @@ def test_cohort_shares_one_delta_from_its_previous_checkpoint(monkeypatch, no_ta
     assert all(chunk.is_checkpoint for _, chunk in chunks)
     assert max(Counter(site for site, _ in chunks).values()) <= 2
     assert len({(chunk.weights_hash, chunk.base_hash) for _, chunk in chunks}) < len(chunks) / 2
-    assert sum((site, chunk.base_hash) in earlier for site, chunk in chunks) > len(chunks) / 2
+    assert sum((site, chunk.base_hash) in earlier for site, chunk in chunks) > 0.8 * len(chunks)
 
 
 def test_mean_age_is_the_depth_and_no_barrier_forms(monkeypatch, has_tail):
@@ -168,7 +170,7 @@ def test_acceptors_forget_the_bases_of_earlier_rounds(monkeypatch, no_tail):
 def test_few_sites_with_different_bases_share_an_older_one():
     bases = {0: [b"a", b"version", None], 1: [b"b", b"version", None], 2: [None]}
     assert group_by_base(bases) == {b"version": [0, 1], None: [2]}
-    bases = {site: [b"a", b"version", None] for site in range(3)}
+    bases = {site: [b"a", b"version", b"version", None] for site in range(3)}
     assert group_by_base(bases) == {b"a": [0, 1, 2]}
     bases = {site: [b"a" if site else b"b", b"version", None] for site in range(9)}
     assert group_by_base(bases) == {b"a": [*range(1, 9)], b"b": [0]}

@@ -199,6 +199,14 @@ class Rejoined(Event, frozen=True):
 # Weights
 
 
+class CheckpointSent(Event, frozen=True):
+    """An acceptor has sent `site_count` sites the weights of `step`, in `size` bytes."""
+
+    step: int
+    site_count: int
+    size: int
+
+
 class FetchTimedOut(WarningEvent, frozen=True):
     source: str
 

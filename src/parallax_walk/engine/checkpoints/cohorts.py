@@ -84,7 +84,7 @@ def group_by_base(bases: Mapping[int, list[bytes | None]]) -> dict[bytes | None,
             groups[items[0]].append(site)
         else:
             others[site] = items
-    counts = Counter(base for items in others.values() for base in items if base is not None)
+    counts = Counter(base for items in others.values() for base in {*items} - {None})
     for site, items in others.items():
         groups[max(items, key=counts.__getitem__)].append(site)
     return groups

@@ -5,6 +5,7 @@ from functools import partial
 
 from parallax_walk.engine.checkpoints.messages import DeltaChunk, StartNotice, Timing
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.events import CheckpointSent
 from parallax_walk.engine.log.diff_log import DiffLog
 from parallax_walk.engine.routing.network import LINK_COST_FACTOR
 from parallax_walk.engine.visits.schedule import Schedule
@@ -65,6 +66,7 @@ class Delivery:
             return
         self._plan_paths(len(delta))
         self._send_delta(True, self._record.weights_hash, base_hash, delta)
+        self._context.log_event(CheckpointSent(self._record.step, len(self._sites), len(delta)))
         self.start_tail()
 
     def start_tail(self) -> None:
