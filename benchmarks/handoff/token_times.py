@@ -7,7 +7,7 @@ Times are milliseconds, as a mean and a median. The turnaround is (mean age + 1)
 
 import argparse
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 from statistics import mean, median
 
@@ -15,9 +15,11 @@ from parallax_walk.testbed.scenario import load_scenario
 
 SLOW_UPLINKS_MBIT_S = (20, 50)
 REPORT_KEYS = (
-    *("ceiling_share", "bytes_per_update", "read_ms_p99", "read_success_share"),
-    *("cluster_cpu_cores", "host_cpu_share", "violations"),
+    *("second_half_computing_sites", "bytes_per_update", "read_ms_p99", "read_success_share"),
+    *("dropped_visit_share", "published_versions", "epochs", "host_cpu_share", "total_memory_mb"),
+    *("core_s_per_update_by_process", "busiest_node_cpu_share", "violations"),
 )
+INTERVAL_S = 20
 
 
 def collect_samples(events, scenario, from_s):
@@ -27,6 +29,11 @@ def collect_samples(events, scenario, from_s):
     for event in events:
         own, now = latest[event.get("site")], event["t"]
         own[event["event"]] = event
+        if event["event"] in ("checkpoint_sent", "saved") and now > from_s:
+            name = "record to " + event["event"]
+            samples[name].append(1000 * (now - step_times.get(event["step"], now)))
+        if event["event"] == "checkpoint_sent" and now > from_s:
+            samples["sites per checkpoint"].append(event["site_count"])
         if event["event"] != "proposed":
             continue
         step_times.setdefault(event["step"], now)
@@ -46,7 +53,7 @@ def collect_samples(events, scenario, from_s):
             "result waits for the token": now - result_at,
             "token's path": turn["t"] - turn["wait_s"] - previous["t"],
             "token waits for the result": max(0, result_at - turn["t"]),
-            "holder, up to the sent diff": now - max(result_at, turn["t"]),
+            "token waits for staging or commits": now - max(result_at, turn["t"]),
         }.items():
             samples[name].append(1000 * duration_s)
     return samples
@@ -61,10 +68,18 @@ def main():
     report = json.loads((arguments.output_directory / "report.json").read_text())
     scenario = load_scenario(arguments.scenario, report["duration_s"])
     with (arguments.output_directory / "events.jsonl").open() as lines:
-        samples = collect_samples(map(json.loads, lines), scenario, arguments.from_s)
+        events = list(map(json.loads, lines))
+    samples = collect_samples(events, scenario, arguments.from_s)
     for name, values in sorted(samples.items()):
-        print(f"{name}: {mean(values):.1f}, {median(values):.1f} (n={len(values)})")
-    print({key: report[key] for key in REPORT_KEYS})
+        print(f"{name}: {mean(values):.0f}, {median(values):.0f} ({len(values)})")
+    summary = json.dumps({key: report.get(key) for key in REPORT_KEYS})
+    print(json.loads(summary, parse_float=lambda text: round(float(text), 3)))
+    warnings = (item for item in events if item["level"] != "info" and item["t"] > 0)
+    names = Counter(f"{item['event']} {item.get('cause', '')[:30]}".strip() for item in warnings)
+    print(dict(names.most_common(5)))
+    counts = Counter(item["t"] // INTERVAL_S for item in events if item["event"] == "saved")
+    rates = [counts[index] / INTERVAL_S for index in range(int(scenario.duration_s // INTERVAL_S))]
+    print(f"saves a second in each {INTERVAL_S} s:", *(f"{rate:.0f}" for rate in rates))
     rate = len(samples["slot with update"]) / (scenario.duration_s - arguments.from_s)
     print(f"turnaround {(mean(samples['age']) + 1) / rate:.3f} s, {rate:.2f} updates/s")
 

@@ -237,6 +237,7 @@ def summarize_usage(hosts: Sequence[Usage], update_count: int) -> dict[str, Any]
         "trainer_memory_mb": compute_percentile(
             (size for host in hosts for size in host.trainer_pss_mb), 50
         ),
+        "busiest_node_cpu_share": max(core_shares, default=None),
         "idle_node_cpu_share": compute_percentile(core_shares, 50),
         "idle_node_memory_mb": compute_percentile(pss_mb, 50),
         "idle_node_rss_mb": compute_percentile(rss_mb, 50),
