@@ -173,4 +173,4 @@ def test_few_sites_with_different_bases_share_an_older_one():
     bases = {site: [b"a", b"version", b"version", None] for site in range(3)}
     assert group_by_base(bases) == {b"a": [0, 1, 2]}
     bases = {site: [b"a" if site else b"b", b"version", None] for site in range(9)}
-    assert group_by_base(bases) == {b"a": [*range(1, 9)], b"b": [0]}
+    assert group_by_base(bases) == {b"a": [*range(1, 9)], b"version": [0]}

@@ -27,8 +27,8 @@ CHECKPOINT_DELAY_S = 0.25
 TURNAROUND_MARGIN = 1.5
 # An acceptor whose path is this many times slower than another's sends checkpoints last.
 SLOW_SOURCE_RATIO = 4
-# A second tree costs about two links, and a newer base saves about a fifth on each link.
-MIN_SEPARATE_GROUP_SIZE = 8
+# A site outside its cohort's tree costs two more links, and an older base a sixth more on each.
+MIN_BASE_SHARE = 0.87
 
 
 def plan_timing(context: Context, schedule: Schedule) -> Timing:
@@ -74,19 +74,13 @@ def _get_max_distance(schedule: Schedule, site: int, size: int) -> int:
 def group_by_base(bases: Mapping[int, list[bytes | None]]) -> dict[bytes | None, list[int]]:
     """Assign each site one of its `bases`, which are listed best first and end with None.
 
-    A few sites rather share the tree of an older base than have one of their own.
+    The sites rather share the tree of an older base than split over two trees.
     """
+    counts = Counter[bytes | None](base for items in bases.values() for base in {*items} - {None})
+    enough_count = MIN_BASE_SHARE * len(bases)
     groups: dict[bytes | None, list[int]] = defaultdict(list)
-    counts = Counter(items[0] for items in bases.values())
-    others = {}
     for site, items in bases.items():
-        if counts[items[0]] >= MIN_SEPARATE_GROUP_SIZE:
-            groups[items[0]].append(site)
-        else:
-            others[site] = items
-    counts = Counter(base for items in others.values() for base in {*items} - {None})
-    for site, items in others.items():
-        groups[max(items, key=counts.__getitem__)].append(site)
+        groups[max(items, key=lambda base: min(counts[base], enough_count))].append(site)
     return groups
 
 
@@ -101,7 +95,7 @@ def rank_sources(context: Context, anchor: Record, cohort: int) -> list[int]:
         state = topology.advertisements[site]
         return (
             site not in view.durable,
-            state.is_unstable or state.has_slow_disk or bool(state.congested_neighbors),
+            state.is_unstable or state.has_slow_disk,
             get_rate(site) < min_rate,
             site != context.site,
             compute_hash(f"{site} {cohort}".encode()),
