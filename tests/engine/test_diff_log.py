@@ -1,7 +1,5 @@
 """Staged diffs, their log at the acceptors, and saves without weights, on a simulated clock."""
 
-from collections import Counter
-
 import msgspec
 import pytest
 
@@ -85,10 +83,10 @@ def test_proposals_stay_short_and_share_certificates_at_a_high_rate():
 
 
 def silence_keepers(simulation, count):
-    """Make `count` acceptors other than the coordinator miss all diffs and weights."""
+    """Make any learner, and `count` acceptors other than the coordinator, keep no log."""
     traffic, sites = Traffic(simulation), sorted(simulation.list_acceptors())[-count:]
-    for site in sites:
-        simulation.hosts[site].engine.diff_log.poll = lambda: None
+    for site in (*sites, *simulation.list_others(simulation.list_acceptors())):
+        simulation.hosts[site].engine.diff_log._is_spare = lambda chain: True
     return traffic
 
 
@@ -233,42 +231,49 @@ def list_term_ends(simulation):
 
 
 def test_new_acceptor_has_the_weights_before_it_is_named(monkeypatch):
-    monkeypatch.setattr(committee, "TERM_DEADLINE_COUNT", 0.1)
     simulation = create_simulation()
-    known_count = len(list_term_ends(simulation))
-    assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].learner is not None, 5)
-    learner = simulation.checker.chosen[-1].learner
-    assert simulation.loop.run_until(lambda: len(list_term_ends(simulation)) > known_count, 3)
+    known_count, learner = len(list_term_ends(simulation)), simulation.checker.chosen[-1].learner
+    monkeypatch.setattr(committee, "TERM_DEADLINE_COUNT", 0.1)
+    assert simulation.loop.run_until(lambda: len(list_term_ends(simulation)) > known_count, 5)
     record = list_term_ends(simulation)[-1]
     assert {*dict(record.next_acceptors)} - {*dict(record.acceptors)} == {learner}
-    parent = simulation.checker.chosen[record.slot - 1]
-    assert has_synced_weights(simulation.machines[learner].disk, parent.weights_hash)
+    assert has_synced_weights(simulation.machines[learner].disk, record.weights_hash)
+
+
+def cut_off_log(simulation, site):
+    Traffic(simulation).is_lost = lambda sender, neighbor, message: (
+        (neighbor == site and isinstance(message, StagedChunk))
+        or (sender == site and isinstance(message, WeightsRequest))
+    )
 
 
 def test_learner_that_cannot_keep_up_is_not_named(monkeypatch):
-    monkeypatch.setattr(committee, "LEARNER_TIMEOUT_MS", 2000)
-    simulation = create_simulation(8)
-    (learner,), acceptors = (
-        simulation.list_others(simulation.list_acceptors()),
-        simulation.list_acceptors(),
-    )
-    Traffic(simulation).is_lost = lambda site, neighbor, message: (
-        site == learner and isinstance(message, WeightsRequest)
-    )
+    monkeypatch.setattr(diff_log, "LAGGING_TIMEOUT_S", 1.0)
+    simulation = create_simulation()
+    learner, first_slot = simulation.checker.chosen[-1].learner, len(simulation.checker.chosen)
+    cut_off_log(simulation, learner)
+    simulation.loop.run_for(1.5)
     monkeypatch.setattr(committee, "TERM_DEADLINE_COUNT", 0.1)
-    simulation.loop.run_for(7)
-    learners = Counter(record.learner for record in simulation.checker.chosen)
-    assert learners[learner] and simulation.checker.chosen[-1].learner in (None, learner)
-    assert simulation.list_acceptors() == acceptors
+    simulation.loop.run_for(5)
+    records = simulation.checker.chosen[first_slot:]
+    assert any(record.closes_term for record in records)
+    assert not any(learner in dict(record.child_acceptors) for record in records)
+
+
+def test_loss_of_every_acceptors_disk_loses_no_save():
+    simulation = create_simulation(24, depth=12)
+    acceptors = simulation.list_acceptors()
+    simulation.wipe_sites(acceptors)
+    simulation.loop.run_for(1)
+    simulation.expect_resumption()
+    history, saved = simulation.checker.history, simulation.checker.saved
+    assert all(map(history.newest.has_retained, saved.values()))
 
 
 def test_acceptor_that_lags_behind_is_replaced(monkeypatch):
     monkeypatch.setattr(diff_log, "LAGGING_TIMEOUT_S", 1.0)
     simulation = create_simulation()
     site = simulation.list_acceptors()[-1]
-    Traffic(simulation).is_lost = lambda sender, neighbor, message: (
-        (neighbor == site and isinstance(message, StagedChunk))
-        or (sender == site and isinstance(message, WeightsRequest))
-    )
+    cut_off_log(simulation, site)
     assert simulation.loop.run_until(lambda: site not in simulation.list_acceptors(), 8)
     assert simulation.checker.chosen[-1].epoch == 0

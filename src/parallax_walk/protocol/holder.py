@@ -81,7 +81,7 @@ def create_child(
         "recovery": None,
         "is_refounding": False,
     } | changes
-    if fields["next_acceptors"] is not None:
+    if fields.get("learner", parent.learner) in dict(fields["next_acceptors"] or ()):
         fields["learner"] = None
     if fields["ballot"] != parent.child_ballot:
         digest = compute_hash(parent.hash + msgspec.msgpack.encode(fields["ballot"]))

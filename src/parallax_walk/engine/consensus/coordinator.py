@@ -112,7 +112,9 @@ class Coordinator:
         record, sites = committed.anchor, set[int]()
         if record.weights_hash != self._round_weights_hash and record != context.witnessed:
             sites.update(site for site, _ in (*record.acceptors, *record.child_acceptors))
-            if record.next_holder and not has_log(context, self._replica.latest.chain):
+            if has_log(context, self._replica.latest.chain):
+                sites.update(() if record.learner is None else [record.learner])
+            elif record.next_holder:
                 sites.add(record.next_holder.site)
             context.network.multicast(sites, KeepWeights(record.weights_hash, record.rank))
         deadline = context.get_time() + get_round_interval_s(context)

@@ -11,15 +11,13 @@ from parallax_walk.walk import placement
 
 # With lookahead a term lasts this many visit deadlines, so that few diffs are staged twice.
 TERM_DEADLINE_COUNT = 2
-# In the walk's time: the least time between two attempts to improve the committee, and the time
-# that a learner has besides its download.
-MIN_CHANGE_INTERVAL_MS, LEARNER_TIMEOUT_MS = 2_000, 15_000
+# The shortest term that ends for a slow acceptor or a crowded region, in the walk's time.
+MIN_TERM_DURATION_MS = 2_000
 
 
 class CommitteeFields(NamedTuple):
     next_acceptors: Committee | None
     learner: int | None
-    term_start_ms: int
 
 
 def plan_committee(
@@ -29,50 +27,48 @@ def plan_committee(
 
     `current_sites` have shown this site that their logs keep up with the walk.
     """
-    parent, topology = chain.tail, context.topology
-    started_ms = parent.walk_time_ms if parent.closes_term else parent.term_start_ms
-    unchanged = CommitteeFields(None, None, started_ms)
+    parent, topology, manifest = chain.tail, context.topology, context.manifest
+    view, slow_sites, policy = topology.get_view(), _SlowSites(context), manifest.walk.placement
+    has_lookahead = manifest.training.get_lookahead_depth(parent.update_count) > 0
+    has_learner = has_lookahead and policy == "spread"
+    is_usable = has_learner and parent.learner in view.durable and parent.learner not in slow_sites
+    learner = parent.learner if is_usable else None
     if parent.child_term != chain.anchor.child_term:
-        return unchanged
-    view, manifest = topology.get_view(), context.manifest
+        return CommitteeFields(None, learner)
     usable = [
         site
         for site, voter_id in parent.child_acceptors
         if topology.get_voter(site).voter_id in (voter_id, UNKNOWN_VOTER_ID)
     ]
-    slow_sites, policy = _SlowSites(context), manifest.walk.placement
     slot_count = 1 if parent.closes_term else parent.slot + 1 - parent.term_start_slot
-    has_learners = manifest.training.get_lookahead_depth(parent.update_count) > 0
-    has_learners = has_learners and policy == "spread" and not is_idle
     if is_idle:
         # No slots pass, so the regions are rebalanced at once. Rotation would never end.
         slot_count = placement.SPREAD_REBALANCE_SLOTS if policy == "spread" else 0
+    elif has_learner:
+        slot_count = 0
     sites = placement.choose_next_acceptors(
-        view, usable, route, policy, 0 if has_learners else slot_count, parent.hash, slow_sites
+        view, usable, route, policy, slot_count, parent.hash, slow_sites
     )
-    if sites is None and has_learners and parent.learner is None:
-        elapsed_ms = parent.walk_time_ms - started_ms
-        if (
-            elapsed_ms >= MIN_CHANGE_INTERVAL_MS
-            and not parent.slot % placement.SPREAD_REBALANCE_SLOTS
-        ):
-            is_due = elapsed_ms >= 1000 * TERM_DEADLINE_COUNT * manifest.walk.visit_deadline_s
-            improved = placement.improve_committee(view, usable, is_due, parent.hash, slow_sites)
-            if improved != usable:
-                return CommitteeFields(None, improved[-1], parent.walk_time_ms)
-    elif sites is None and has_learners and parent.learner in view.durable:
-        if parent.learner in current_sites:
-            sites = placement.admit_learner(view, usable, parent.learner, slow_sites)
-        elif parent.walk_time_ms - started_ms < _get_learner_timeout_ms(context):
-            return unchanged._replace(learner=parent.learner)
-        else:
-            return unchanged._replace(term_start_ms=parent.walk_time_ms)
+    # The search reads every site, so only some holders do it.
+    is_checked = has_learner and not is_idle and not parent.slot % placement.SPREAD_REBALANCE_SLOTS
+    if sites is None and is_checked and learner is None:
+        rotated = placement.improve_committee(view, usable, True, parent.hash, slow_sites)
+        learner = rotated[-1] if rotated != usable else None
+    elif sites is None and is_checked and learner is not None:
+        is_due = learner in current_sites and _is_term_over(context, parent, usable)
+        sites = placement.admit_learner(view, usable, learner, slow_sites) if is_due else None
     committee = None if sites is None else create_next_committee(context, sites, parent)
-    return unchanged._replace(next_acceptors=committee)
+    return CommitteeFields(committee, learner)
 
 
-def _get_learner_timeout_ms(context: Context) -> float:
-    return LEARNER_TIMEOUT_MS + 1000 * context.snapshot_size / context.network.slowest_bytes_per_s
+def _is_term_over(context: Context, parent: Record, sites: list[int]) -> bool:
+    duration_ms = 0 if parent.closes_term else parent.walk_time_ms - parent.term_start_ms
+    if duration_ms >= 1000 * TERM_DEADLINE_COUNT * context.manifest.walk.visit_deadline_s:
+        return True
+    view, slow_sites = context.topology.get_view(), _SlowSites(context)
+    return duration_ms >= MIN_TERM_DURATION_MS and sites != placement.improve_committee(
+        view, sites, False, parent.hash, slow_sites
+    )
 
 
 class _SlowSites:
