@@ -215,9 +215,9 @@ class Payload(Extensible, frozen=True):
     lossy_generation: int = 0
     # The newest batch of privacy reservations. See `reservation_table`.
     reservation_batch_id: int = 0
-    # The site that follows the log in order to become an acceptor.
+    # The site outside the committee that keeps the log too, and is the next acceptor.
     learner: int | None = None
-    # The walk's time at which a term last closed, or a learner was named or given up.
+    # The `walk_time_ms` of the record that closed the previous term.
     term_start_ms: int = 0
 
     def get_identity(self) -> Hashable:
