@@ -77,7 +77,8 @@ def test_order_waits_for_enough_connected_sites(site_count, capable_sites, last_
     simulation.order_upgrade()
     simulation.wait_for_saves(3 * site_count)
     assert not simulation.is_activated()
-    assert last_site in {record.author for record in simulation.checker.chosen[-2 * site_count :]}
+    authors = [record.author for record in simulation.checker.chosen if record.visit]
+    assert last_site in authors[-2 * site_count :]
     simulation.install_release(last_site)
     assert simulation.loop.run_until(simulation.is_activated, 15)
     simulation.wait_for_saves(3)
