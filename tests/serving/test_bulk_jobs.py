@@ -26,6 +26,7 @@ ANALYST = {"Authorization": "Bearer analyst-key"}
 def small_limit(monkeypatch):
     monkeypatch.setattr(AdmissionControl, "record_chunk", lambda *_: None)
     monkeypatch.setattr(admission, "INITIAL_LIMIT", 4)
+    monkeypatch.setattr(admission, "BULK_LIMIT", 4)
 
 
 @pytest.mark.parametrize("model", ["parallax", "parallax@10"])
@@ -88,6 +89,19 @@ def test_only_repeated_timeouts_end_the_waiting(monkeypatch, small_limit, interv
         assert not await abandon_request(waiting)
 
     asyncio.run(run_scenario())
+
+
+def test_only_a_key_that_is_alone_fills_a_batch(monkeypatch):
+    monkeypatch.setattr(admission, "INITIAL_LIMIT", 4)
+    control = AdmissionControl(4.0)
+    for _ in range(admission.BULK_LIMIT):
+        control.add_completion(0)
+    assert not control.can_fill_batch(0)
+    for _ in range(2):
+        control.remove_completion(0)
+    assert control.can_fill_batch(0)
+    control.add_completion(1)
+    assert not control.can_fill_batch(0)
 
 
 def run_job(server, directory, *options):

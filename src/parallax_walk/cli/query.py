@@ -1,8 +1,6 @@
 """`parallax query`: complete a prompt, or a file of prompts, with the newest version."""
 
-import functools
 import json
-import math
 import sys
 import time
 from collections.abc import Iterator
@@ -38,7 +36,7 @@ def query_model(
     ] = None,
     concurrency: Annotated[
         int, typer.Option(min=1, max=256, help="Prompts of --input that are sent at a time.")
-    ] = 16,
+    ] = 32,
     max_tokens: Annotated[
         int | None,
         typer.Option(min=1, help="Most tokens to generate.", show_default="64; 1024 with --schema"),
@@ -92,8 +90,8 @@ def query_model(
         if input_path and output_path:
             from parallax_walk.serving.bulk_jobs import BulkJob, read_prompts
 
-            prompts, warn = read_prompts(input_path), functools.cache(print_warning)
-            job = BulkJob(client, prompts, output_path, is_chat, parameters, warn)
+            prompts = read_prompts(input_path)
+            job = BulkJob(client, prompts, output_path, is_chat, parameters, print_warning)
             print_progress(job, job.answer_prompts(step, concurrency), len(prompts))
             return print_summary(job, schema_path is not None, as_json)
         assert prompt is not None
@@ -116,7 +114,7 @@ def print_warning(message: str) -> None:
 
 def print_progress(job: "BulkJob", rows: Iterator[None], total_count: int) -> None:
     """Update one line of a terminal, or add a line to a log every 10 s."""
-    start_time, is_terminal, printed_s = time.monotonic(), sys.stderr.isatty(), -math.inf
+    start_time, is_terminal, printed_s = time.monotonic(), sys.stderr.isatty(), 0.0
     for new_count, _ in enumerate(rows, 1):
         elapsed_s, remaining_count = time.monotonic() - start_time, total_count - job.row_count
         if elapsed_s - printed_s >= (0.2 if is_terminal else 10) or not remaining_count:

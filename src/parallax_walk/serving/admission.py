@@ -17,6 +17,8 @@ QUERY_TOKEN_COUNT = 16
 INITIAL_LIMIT = 64
 # Leaves room for batching, without which the throughput of a slow worker could never rise.
 MIN_LIMIT = 4
+# The limit favors latency. A bulk job on a CPU needs larger batches: see journal/bulk-jobs.md.
+BULK_LIMIT = 32
 # Up to this many competing clients can each run one request, whatever the limit. More take turns.
 MAX_GUARANTEED_CLIENTS = 32
 # A refused client counts as competing for this long.
@@ -53,6 +55,11 @@ class AdmissionControl:
 
     def has_completions(self, client_id: int) -> bool:
         return client_id in self._running_counts
+
+    def can_fill_batch(self, client_id: int) -> bool:
+        """Return whether a client that would wait anyway may exceed the limit, as it is alone."""
+        client_ids = self._running_counts.keys() | self._refusal_times.keys()
+        return client_ids == {client_id} and self._running_count < BULK_LIMIT
 
     def check_capacity(self, client_id: int) -> None:
         """Raise ApiError if the limit is reached and `client_id` has had its equal share of it."""

@@ -105,6 +105,7 @@ class BulkJob:
         self._is_chat = is_chat
         self._parameters = parameters
         self._report_outage = report_outage
+        self._reported_errors: dict[str, Exception] = {}
         self.row_count = self.error_count = self.truncated_count = 0
         # The step and the weights hash of every row.
         self.version: tuple[int, str] | None = None
@@ -201,5 +202,7 @@ class BulkJob:
                 deadline = deadline or time.monotonic() + OUTAGE_TIMEOUT_S
                 if is_final or self.version is None or time.monotonic() > deadline:
                     raise
-                self._report_outage(str(error))
+                # Of the threads that fail in the same way, only one gets its own error back.
+                if self._reported_errors.setdefault(str(error), error) is error:
+                    self._report_outage(str(error))
                 time.sleep(RETRY_INTERVAL_S)

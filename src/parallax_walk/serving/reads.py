@@ -144,7 +144,7 @@ class Reader:
         """
         answer = None
         client_id = request.generations[0].client_id
-        await self._waiting.wait_for_capacity(client_id, max_wait_s)
+        was_full = await self._waiting.wait_for_capacity(client_id, max_wait_s)
         try:
             needs_quorum = request.min_step is None and request.pinned_step is None
             with ExitStack() as stack:
@@ -163,6 +163,10 @@ class Reader:
                 raise self._waiting.abort_error
             self._answers.add(answer)
             yield answer
+        except asyncio.CancelledError:
+            if was_full:
+                self._waiting.record_abandonment(client_id)
+            raise
         finally:
             if answer is not None:
                 self._answers.discard(answer)

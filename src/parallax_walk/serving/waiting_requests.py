@@ -50,12 +50,13 @@ class WaitingRequests:
         self._capacity_changed.set()
         self._capacity_changed.clear()
 
-    async def wait_for_capacity(self, client_id: int, timeout_s: float) -> None:
-        """Return in order of arrival, or raise ApiError. The caller must then add a completion."""
+    async def wait_for_capacity(self, client_id: int, timeout_s: float) -> bool:
+        """Return whether the site was full, or raise ApiError. The caller adds a completion."""
         queue = self._queues[client_id]
         if not queue.length:
             try:
-                return self._admission.check_capacity(client_id)
+                self._admission.check_capacity(client_id)
+                return False
             except ApiError:
                 if not (timeout_s and self._admission.has_completions(client_id)):
                     raise
@@ -74,13 +75,17 @@ class WaitingRequests:
             raise
         finally:
             queue.length -= 1
+        return True
+
+    def record_abandonment(self, client_id: int) -> None:
+        self._queues[client_id].record_abandonment()
 
     def _has_capacity(self, client_id: int, queue: _KeyQueue) -> bool:
         self._check_waiting_is_useful(queue)
         try:
             self._admission.check_capacity(client_id)
         except ApiError:
-            return False
+            return self._admission.can_fill_batch(client_id)
         return True
 
     def _check_waiting_is_useful(self, queue: _KeyQueue) -> None:
