@@ -12,7 +12,7 @@ from pathlib import Path
 
 from packaging.requirements import Requirement
 
-from parallax_walk.admin.certificates import encode_certificate
+from parallax_walk.config.keys import encode_certificate
 from tests.serving.fakes import CA_CERTIFICATE
 
 ROOT = Path(__file__).parents[2]
