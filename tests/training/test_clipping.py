@@ -12,7 +12,7 @@ from parallax_walk.model.adapter_model import AdapterModel, get_max_shared_lengt
 from parallax_walk.model.pinning import pin_model
 from parallax_walk.training import memory
 from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch, encode_note
-from parallax_walk.training.privacy import loss
+from parallax_walk.training.privacy import loss, products
 from parallax_walk.training.privacy.clipping import FULL_ERROR, ROW_NORM, RowClipper
 from parallax_walk.training.privacy.packing import pack_rows
 from parallax_walk.training.visit import compute_loss_sum
@@ -203,3 +203,13 @@ def test_non_finite_gradients_contribute_nothing():
     clipper = RowClipper(model)
     model.flat_weights.fill_(float("nan"))
     assert not compute_clipped_sum(clipper, model).any()
+
+
+@pytest.mark.skipif(not products._HAS_ONEDNN, reason="this build of torch has no oneDNN")
+def test_both_matrix_libraries_give_the_same_sum(monkeypatch):
+    model, sums = create_model(), []
+    clipper = RowClipper(model)
+    for uses_onednn in (False, True):
+        monkeypatch.setattr(products, "_USES_ONEDNN", uses_onednn)
+        sums.append(compute_clipped_sum(clipper, model))
+    torch.testing.assert_close(*sums)

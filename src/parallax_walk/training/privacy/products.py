@@ -1,16 +1,19 @@
 """The matrix products of a private step, which need not replay bit for bit."""
 
 import contextlib
+from pathlib import Path
 
 import torch
 from torch.nn.attention import SDPBackend, sdpa_kernel
 
 from parallax_walk.model.attention import split_masked_queries
 
-# torch multiplies float32 matrices with MKL, which is half as fast as oneDNN on AMD processors.
 _HAS_ONEDNN = torch.backends.mkldnn.is_available() and hasattr(
     torch.ops.mkldnn, "_linear_pointwise"
 )
+# torch multiplies float32 matrices with MKL. That is half as fast as oneDNN on AMD processors, and
+# a tenth faster on Intel's.
+_USES_ONEDNN = _HAS_ONEDNN and b"GenuineIntel" not in Path("/proc/cpuinfo").read_bytes()
 # Up to this width, fused bfloat16 attention on a CPU is slower than plain products in float32.
 _MAX_UNFUSED_WIDTH = 128
 
@@ -27,7 +30,7 @@ def apply_linear(
     inputs: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None = None
 ) -> torch.Tensor:
     """Return `inputs @ weight.T + bias`, without autograd."""
-    if _HAS_ONEDNN and inputs.is_cpu and inputs.dtype == torch.float32 and inputs.numel():
+    if _USES_ONEDNN and inputs.is_cpu and inputs.dtype == torch.float32 and inputs.numel():
         return torch.ops.mkldnn._linear_pointwise(inputs, weight, bias, "none", [], "")
     return torch.nn.functional.linear(inputs, weight, bias)
 
