@@ -4,6 +4,7 @@ Units are read in a reserved time and scored in batches of one shape, so neither
 unit's score depends on another note.
 """
 
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -49,6 +50,10 @@ MIN_TRAINING_UNIT_COUNT = 64
 MAX_EXAMPLE_RELEASE_COUNT = 6
 # The share of examples among all training units aims at this share of the usual noise.
 TRAINING_SHARE_NOISE_FACTOR = 0.25
+# The worker answers nobody while it reads, so it reads a sample of long rows in parts of this time.
+MAX_READ_PART_S = 2.0
+# Time is reserved for this multiple of the units that are read.
+READ_MARGIN = 2
 
 
 def compare_privately(
@@ -135,15 +140,25 @@ def _release_report(
         unit_count = unit_counts[split]
         sampler = UnitSampler(scorer.model.tokenizer, notes, length, sleep_until, split)
 
-        def draw_sample() -> tuple[list[Batch], list[float]]:
-            rows = sampler.read_rows(SECRET_RANDOM.sample(range(unit_count), release.sample_size))
+        part_size = sampler.count_units_within(MAX_READ_PART_S) // READ_MARGIN
+        part_size = min(release.sample_size, max(1, part_size // batch_size) * batch_size)
+
+        def draw_parts() -> list[Callable[[], tuple[list[Batch], list[float]]]]:
+            indices = SECRET_RANDOM.sample(range(unit_count), release.sample_size)
+            starts = range(0, len(indices), part_size)
+            return [partial(read_part, indices[start : start + part_size]) for start in starts]
+
+        def read_part(indices: list[int]) -> tuple[list[Batch], list[float]]:
+            rows = sampler.read_rows(indices)
             # Only an example has tokens without a label.
             is_example = [IGNORED_LABEL in row.labels if row.labels else np.nan for row in rows]
             groups = [rows[index : index + batch_size] for index in range(0, len(rows), batch_size)]
             batches = [sampler.create_padded_batch(g, Shape(len(g), length)) for g in groups]
             return batches, is_example
 
-        batches, is_example = sampler.read_sample(draw_sample, 2 * release.sample_size)
+        parts = yield from sampler.read_in_parts(draw_parts, READ_MARGIN * part_size)
+    batches = [batch for part_batches, _ in parts for batch in part_batches]
+    is_example = [value for _, values in parts for value in values]
     columns = {"example_share": np.array(is_example, np.float64)}
     noise = sample_gaussian_noise(len(release.statistics), torch.device("cpu")).tolist()
     if not measures_loss:

@@ -6,7 +6,7 @@ import math
 import random
 import string
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from typing import TypeVar
 
 import numpy as np
@@ -138,7 +138,22 @@ class UnitSampler:
     def read_sample(
         self, draw_sample: Callable[[], T], unit_count: float, packed_shapes: Sequence[Shape] = ()
     ) -> T:
-        """Return the first result of `draw_sample` that is ready within its reserved time.
+        """Return the first result of `draw_sample` that is ready within its reserved time."""
+        steps = self.read_in_parts(lambda: [draw_sample], unit_count, packed_shapes)
+        try:
+            while True:
+                next(steps)
+        except StopIteration as end:
+            sample: T = end.value[0]
+        return sample
+
+    def read_in_parts(
+        self,
+        draw_parts: Callable[[], Sequence[Callable[[], T]]],
+        unit_count: float,
+        packed_shapes: Sequence[Shape] = (),
+    ) -> Generator[None, None, list[T]]:
+        """Yield between the parts of a sample, for each of which `unit_count` units are reserved.
 
         An overrun shows in the visit's duration, so its sample is never used. A single overrun can
         be a stall that has ended, so it only doubles the time that later draws reserve.
@@ -146,12 +161,22 @@ class UnitSampler:
         initial_factor = self._time_factor
         while True:
             time_factor = self._time_factor
-            with self.reserve_time(unit_count, packed_shapes):
-                sample = draw_sample()
-            if self._time_factor == time_factor:
-                return sample
+            results: list[T] = []
+            for read_part in draw_parts():
+                if results:
+                    yield
+                with self.reserve_time(unit_count, packed_shapes):
+                    results.append(read_part())
+                if self._time_factor != time_factor:
+                    break
+            else:
+                return results
             if time_factor == initial_factor:
                 self._time_factor = 2 * initial_factor
+
+    def count_units_within(self, duration_s: float) -> int:
+        """Return the units for which at most `duration_s` is reserved, besides the disk's time."""
+        return int(duration_s / self._long_note_s)
 
     def compute_read_s(self, sample_rate: float, layout: Layout | None = None) -> float:
         """Return the time that is reserved for a step with `layout`, or else for a survey."""
