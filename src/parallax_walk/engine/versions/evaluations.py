@@ -158,7 +158,9 @@ class Evaluations:
 
     def _get_timeout_s(self) -> float:
         interval_s = self._context.manifest.walk.publish_interval_s
-        return max(MIN_TIMEOUT_S, interval_s) + 4 * self._weights.get_stall_timeout_s()
+        # An evaluation of long rows takes about as long as a visit.
+        visit_s = self._replica.anchor.typical_visit_ms / 1000
+        return max(MIN_TIMEOUT_S, interval_s, 2 * visit_s) + 4 * self._weights.get_stall_timeout_s()
 
     def _should_evaluate(self, current: Evaluation) -> bool:
         context, now, timeout_s = self._context, self._context.get_time(), self._get_timeout_s()
