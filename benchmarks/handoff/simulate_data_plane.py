@@ -48,6 +48,7 @@ SCALED_CONSTANTS = {
 CHANGED_COUNTS = {0: 0, 16: 573_000, 84: 1_310_000}
 # In grid steps.
 DELTA_DEVIATION, INITIAL_DEVIATION = 0.9, 30
+GRAY_DISK_SLOWDOWN, GRAY_LINK_SLOWDOWN = 300, 50
 START_TIMEOUT_S, COPY_INTERVAL_S = 60.0, 0.5
 _ENVELOPE_DECODER = msgspec.msgpack.Decoder(Envelope)
 _TYPES_BY_TAG = {}
@@ -98,7 +99,7 @@ class Meter:
         self.first_slot = max(
             item.engine.replica.anchor.slot for item in self._world.hosts.values()
         )
-        self._own_s = 0.0
+        self._own_s, self.max_gap_s, self._saved_at = 0.0, 0.0, self._world.loop.now
 
     def _count_frame(self, site, neighbor, frame, priority):
         started_at = time.perf_counter()
@@ -135,6 +136,7 @@ class Meter:
         self.event_counts[f"{event} {str(fields.get('cause', ''))[:48]}".strip()] += 1
         if event == "saved":
             self.saves.append(fields["train_s"])
+            self.max_gap_s, self._saved_at = max(self.max_gap_s, now - self._saved_at), now
 
     def describe_counts(self, duration_s, row_count):
         updates = [item for item in self.records.values() if item.visit]
@@ -146,7 +148,8 @@ class Meter:
         lines = [
             f"  {len(self.saves) / duration_s:.2f} saved and {len(updates) / duration_s:.2f} "
             f"committed updates/s, {sum(self.saves) / duration_s:.2f} sites computing, "
-            f"age mean {statistics.mean(ages):.1f} max {max(ages)}, {dropped_count} dropped",
+            f"age mean {statistics.mean(ages):.1f} max {max(ages)}, {dropped_count} dropped, "
+            f"longest gap {self.max_gap_s:.1f} s",
             f"  per update: {self.sizes.total() / count / 1e6:.2f} MB, "
             f"{self.frame_counts.total() / count:.0f} frames, "
             f"{self.cpu_s.total() / count * 1e3:.1f} ms; diff {diff_size / 1e3:.0f} kB; "
@@ -226,6 +229,28 @@ def start_sites(world):
     raise SystemExit(f"the sites did not start within {START_TIMEOUT_S} simulated seconds")
 
 
+def inject_fault(world, fault):
+    """`fault` is KIND:TARGET. It lasts until the end of the run."""
+    kind, target = fault.split(":")
+    chains = (item.engine.replica.latest.chain for item in world.hosts.values())
+    tail = max((chain.tail for chain in chains), key=lambda record: record.slot)
+    acceptors, endpoints = [site for site, _ in tail.child_acceptors], world.links.endpoints
+    others = (site for site in world.hosts if site not in acceptors)
+    site = {
+        "holder": tail.next_holder.site,
+        "acceptor": acceptors[len(acceptors) // 2],
+        "hub": max(others, key=lambda item: len(endpoints[item])),
+    }[target]
+    if kind == "kill":
+        world.stop_site(site, is_silent=False)
+    elif kind == "disk":
+        world.machines[site].disk_slowdown = GRAY_DISK_SLOWDOWN
+    else:
+        ends = sorted(endpoints[site].values(), key=lambda end: -end.bytes_per_s)
+        for end in {"link": ends[:1], "links": ends}[kind]:
+            end.bytes_per_s = end.peer.bytes_per_s = end.bytes_per_s / GRAY_LINK_SLOWDOWN
+
+
 def measure_run(arguments, run):
     depth, *numbers = run.split(":")
     scenario, started_at = load_scenario(arguments.scenario_file), time.monotonic()
@@ -242,6 +267,8 @@ def measure_run(arguments, run):
     world.loop.run_for(warmup_s)
     for index in range(arguments.windows):
         meter.reset_counts()
+        if index == 1 and arguments.fault:
+            inject_fault(world, arguments.fault)
         world.loop.run_for(duration_s)
         print(
             f"depth {depth}, visits of {visit_s:g} s, {duration_s:g} s after "
@@ -267,6 +294,9 @@ def parse_arguments():
     parser.add_argument("runs", nargs="+", metavar="RUN")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--windows", type=int, default=1, help="consecutive measurements")
+    parser.add_argument(
+        "--fault", help="kill|disk|link|links:holder|acceptor|hub, from the second window on"
+    )
     parser.add_argument("--scale", type=int, default=32)
     parser.add_argument("--warmup", type=float, default=20.0, help="simulated seconds")
     parser.add_argument("--duration", type=float, default=20.0, help="simulated seconds")
