@@ -97,3 +97,14 @@ def test_adding_a_site_drops_no_visit():
     assert simulation.authority.add_site()
     assert 11 in list_authors(collect_records(simulation, 8), Kind.UPDATE)
     assert simulation.event_counts["early_visit_dropped"] == 0
+
+
+@pytest.mark.parametrize("slowdown", [5, 15])
+def test_slowdown_of_all_sites_does_not_multiply_the_running_visits(slowdown):
+    simulation, depth = create_simulation(32, 3, link_offsets=(1, 2, 7)), 3
+    simulation.wait_for_saves(100)
+    simulation.get_visit_s = lambda site: slowdown * VISIT_S
+    records = collect_records(simulation, 12 * slowdown * VISIT_S)
+    assert len(list_authors(records, Kind.PASS)) <= 3 * (depth + 1)
+    assert fmean(get_age(record) for record in records if record.visit) <= 3 * depth
+    assert simulation.event_counts["early_visit_dropped"] == 0

@@ -18,6 +18,12 @@ LEVEL_TOLERANCE = 1.2
 # Each update moves the typical turnaround toward its own by at most this factor, which converges
 # to the median. The first updates move it further.
 MEDIAN_STEP_RATIO = 1.015
+# Each pass lets one more visit start, so the token must not pass sites that are all late. It stops
+# once passes exceed one for this many updates, by the first number or that share of the depth.
+UPDATES_PER_PASS = 4
+MIN_EXCESS_PASS_COUNT, EXCESS_PASS_DEPTH_SHARE = 3, 1 / 8
+# After such passes the typical turnaround is probably wrong, and moves by this factor.
+FAST_STEP_RATIO = 1.25
 
 
 def get_slowdown(state: WalkState, site: int) -> float:
@@ -36,6 +42,15 @@ def get_start_distance(state: WalkState, site: int, depth: int, site_count: int)
     return max(0, min(max(1, distance), site_count - 1)) if depth else 0
 
 
+def has_too_many_passes(state: WalkState, depth: int) -> bool:
+    limit = max(MIN_EXCESS_PASS_COUNT, EXCESS_PASS_DEPTH_SHARE * depth)
+    return state.pass_load > UPDATES_PER_PASS * (limit - 1)
+
+
+def record_unexpected_pass(state: WalkState) -> WalkState:
+    return replace(state, pass_load=state.pass_load + UPDATES_PER_PASS)
+
+
 def record_turnaround(
     state: WalkState, site: int, turnaround_ms: int, update_count: int
 ) -> WalkState:
@@ -43,8 +58,11 @@ def record_turnaround(
     turnaround_ms = max(1, turnaround_ms)
     typical_ms = state.typical_turnaround_ms or turnaround_ms
     ratio = max(MEDIAN_STEP_RATIO, 1 + 1 / (1 + update_count))
+    if state.pass_load > UPDATES_PER_PASS and turnaround_ms > typical_ms:
+        ratio = max(ratio, FAST_STEP_RATIO)
     bounds = math.floor(typical_ms / ratio), math.ceil(typical_ms * ratio)
-    state = replace(state, typical_turnaround_ms=min(max(bounds[0], turnaround_ms), bounds[1]))
+    typical_ms = min(max(bounds[0], turnaround_ms), bounds[1])
+    state = replace(state, typical_turnaround_ms=typical_ms, pass_load=max(0, state.pass_load - 1))
     level = max(_compute_level(state, turnaround_ms), _get_level(state, site) - 1)
     return _set_level(state, site, level)
 

@@ -64,6 +64,8 @@ class WalkState:
     slowdown_levels: bytes = b""
     typical_turnaround_ms: int = 0
     penalties: tuple[Penalty, ...] = ()
+    # Rises with each unexpected pass, and falls with each update. See walk/slowdowns.py.
+    pass_load: int = 0
     # The encoded fields that a later release has appended, which every holder passes on.
     unknown_fields: tuple[bytes, ...] = ()
 
@@ -90,6 +92,7 @@ class _EncodedState(msgspec.Struct, array_like=True):
     compressed_levels: bytes = b""
     typical_turnaround_ms: _Count = 0
     penalties: Annotated[tuple[Penalty, ...], msgspec.Meta(max_length=MAX_PENALTY_COUNT)] = ()
+    pass_load: _Count = 0
 
 
 _DECODER = msgspec.msgpack.Decoder(_EncodedState)
@@ -135,6 +138,7 @@ def encode_walk_state(state: WalkState) -> bytes:
         compressed_levels=state.slowdown_levels and _COMPRESSOR.compress(state.slowdown_levels),
         typical_turnaround_ms=state.typical_turnaround_ms,
         penalties=state.penalties,
+        pass_load=state.pass_load,
     )
     unknown_fields = map(msgspec.Raw, state.unknown_fields)
     return msgspec.msgpack.encode((*msgspec.structs.astuple(encoded), *unknown_fields))
@@ -167,6 +171,7 @@ def decode_walk_state(data: bytes) -> WalkState:
         levels,
         encoded.typical_turnaround_ms,
         encoded.penalties,
+        encoded.pass_load,
         tuple(map(bytes, _FIELD_DECODER.decode(data)[len(encoded.__struct_fields__) :])),
     )
 

@@ -2,7 +2,7 @@
 
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.protocol.records import Kind
-from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE, get_slowdown
+from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE, get_slowdown, has_too_many_passes
 
 # An overdue visit may delay the token by this share of a round, within the range of turnarounds.
 # After a pass, the update is a round older, which matters most where a round is many turnarounds.
@@ -13,6 +13,11 @@ MIN_GRACE_S = 0.05
 MAX_PACING_SLOWDOWN = 1.5
 # A site up to the first slowdown has an update in each group of the second number of turns.
 MAX_PROTECTED_SLOWDOWN, MAX_TURNS_PER_UPDATE = 8, 4
+
+
+def can_start_in_time(schedule: Schedule, site: int) -> bool:
+    round_ratio = len(schedule.view.trainable) / (schedule.depth + 1)
+    return get_slowdown(schedule.walk, site) <= max(MAX_PACING_SLOWDOWN, round_ratio)
 
 
 def get_pass_time(
@@ -32,7 +37,7 @@ def get_pass_time(
     round_ratio = len(schedule.view.trainable) / (schedule.depth + 1)
     grace_ratio = min(max(MIN_GRACE_RATIO, GRACE_ROUND_SHARE * round_ratio), MAX_GRACE_RATIO)
     grace_s = max(MIN_GRACE_S, grace_ratio * typical_s)
-    is_pacing = slowdown <= max(MAX_PACING_SLOWDOWN, round_ratio)
+    is_pacing = can_start_in_time(schedule, site)
     if is_started:
         limit, expected_at = received_at + is_pacing * typical_s + grace_s, origin_at
         expected_at += slowdown * typical_s
@@ -40,8 +45,10 @@ def get_pass_time(
     else:
         download_s = max(0.0, typical_s - schedule.record.typical_visit_ms / 1000)
         pass_at = received_at + is_pacing * (download_s + grace_s)
+    max_s = MAX_PROTECTED_SLOWDOWN * LEVEL_TOLERANCE * typical_s + grace_s
+    if is_pacing and has_too_many_passes(schedule.walk, schedule.depth):
+        pass_at = received_at + max_s
     if pass_count >= MAX_TURNS_PER_UPDATE - 1 and slowdown <= MAX_PROTECTED_SLOWDOWN:
-        max_s = MAX_PROTECTED_SLOWDOWN * LEVEL_TOLERANCE * typical_s + grace_s
         pass_at = max(pass_at, origin_at + max_s)
     if schedule.record.kind is Kind.PASS:
         # Otherwise a consortium in which no site is ready would fill the ledger with passes.

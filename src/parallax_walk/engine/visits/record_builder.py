@@ -48,8 +48,9 @@ class RecordBuilder:
         update: ChildWeights | None,
         visit: Visit | None,
         rollback: Rollback | None,
+        min_interval_s: float,
     ) -> Entry:
-        """Return the child of `chain.tail`."""
+        """Return the child of the tail. Its typical interval is at least `min_interval_s`."""
         context, parent, receiver = self._context, chain.tail, walk.route[0]
         changes: dict[str, Any] = {} if visit is None else _update_estimates(parent, visit)
         if rollback is not None:
@@ -59,7 +60,9 @@ class RecordBuilder:
         walk_time_ms += round(1000 * (context.network.get_cost_s(receiver, 0) % UNSTABLE_DELAY_S))
         if visit is not None:
             interval_ms = walk_time_ms - parent.walk_time_ms
-            changes["typical_interval_ms"] = _estimate_interval_ms(parent, interval_ms)
+            changes["typical_interval_ms"] = max(
+                _estimate_interval_ms(parent, interval_ms), round(1000 * min_interval_s)
+            )
             changes["version_hashes"] = None
         current = parent.create_version(walk_time_ms)
         if update is not None and update.diff is not None:

@@ -6,8 +6,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from msgspec.structs import replace
-
 from parallax_walk.adapter.codec import encode_weights
 from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.adapter.weights import Weights
@@ -16,48 +14,44 @@ from parallax_walk.engine import events, pacing, timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.delays import DelayMeter
-from parallax_walk.engine.visits.early_update import EarlyUpdate, get_linear_hash
-from parallax_walk.engine.visits.early_visit import EarlyVisit
+from parallax_walk.engine.visits.early_turn import EarlyTurn
+from parallax_walk.engine.visits.early_update import get_linear_hash
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.visits.lookahead import Lookahead
-from parallax_walk.engine.visits.pass_time import get_pass_time
+from parallax_walk.engine.visits.outcome import (
+    OVERDUE_MESSAGE,
+    Outcome,
+    is_overdue,
+    report_failure,
+    report_update,
+)
+from parallax_walk.engine.visits.pass_time import can_start_in_time
 from parallax_walk.engine.visits.record_builder import RecordBuilder
 from parallax_walk.engine.visits.region_mixing import AgreementMeter
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.visits.update_job import UpdateJob, check_result
 from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.errors import MachineFaultError, ParallaxError, WorkerError
+from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.overlay.router import TOKEN_PRIORITY
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Entry, Kind, Visit
+from parallax_walk.protocol.records import Entry, Kind
 from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.walk.penalties import remove_paid_penalties
-from parallax_walk.walk.slowdowns import record_missed_turn, record_turnaround
+from parallax_walk.walk.slowdowns import (
+    record_missed_turn,
+    record_turnaround,
+    record_unexpected_pass,
+)
 from parallax_walk.walk.state import WalkState, add_steps, get_data_position
 from parallax_walk.walk.view import NetworkView
 
 # Planning the handoff takes CPU time, so it waits until the trainer has its request.
 PLANNING_DELAY_S = 0.002
-# A timer may fire this much before its time.
-TIMER_MARGIN_S = 0.001
 # A visit that holds the token ends this long after its deadline, plus its wait for witnesses.
 # That is just after the trainer would have killed its worker.
 HELD_VISIT_MARGIN_S = 2.2
 MISSING_WEIGHTS_MESSAGE = "the weights did not arrive"
-OVERDUE_MESSAGE = "the visit gave no result by walk.visit_deadline_s"
-
-
-@dataclass(slots=True)
-class Outcome:
-    """What the child record will say."""
-
-    kind: Kind
-    update: ChildWeights | None = None
-    visit: Visit | None = None
-    rollback: Rollback | None = None
-    # The turnaround of an update, or as much of it as has elapsed. See walk/slowdowns.py.
-    turnaround_s: float | None = None
 
 
 @dataclass(slots=True)
@@ -111,8 +105,9 @@ class Turn:
         self._job: UpdateJob | None = None
         self._job_started_at = self._version_available_at = self.received_at
         self._has_version_timed_out = False
-        # When the turn began to need its early visit, and when it will pass without one.
-        self._needed_at = self._poll_at = math.inf
+        self._early_turn = EarlyTurn(
+            context, lookahead, self._schedule, parent_time, self._get_parent_weights
+        )
         self._requested_at = math.inf
         self._planned_view: NetworkView | None = None
         self._planned_walk: WalkState | None = None
@@ -158,7 +153,7 @@ class Turn:
         margin_s = HELD_VISIT_MARGIN_S + min(self.delays.excused_s, timeouts.VISIT_MARGIN_S)
         if self._job is not None and self._context.disk.is_hung:
             self.skip_visit()
-        elif self._job is not None and self._is_overdue(self._job_started_at, margin_s):
+        elif self._job is not None and is_overdue(self._context, self._job_started_at, margin_s):
             self._cancel_job()
             self._finish_job(None, WorkerError(OVERDUE_MESSAGE))
 
@@ -189,8 +184,10 @@ class Turn:
             walk = self._meter.record_agreement(walk)
         if ends_turn:
             walk = self._record_times(walk, outcome)
+        # The token moves in bursts under lookahead, whose gaps a moving average takes for stalls.
+        interval_s = self._schedule.interval_s if self._schedule.has_lookahead else 0.0
         entry = self._builder.create_entry(
-            chain, outcome.kind, walk, outcome.update, outcome.visit, outcome.rollback
+            chain, outcome.kind, walk, outcome.update, outcome.visit, outcome.rollback, interval_s
         )
         if outcome.kind is Kind.PASS:
             self._lookahead.record_pass(entry.record)
@@ -211,11 +208,9 @@ class Turn:
         turnaround_ms = math.ceil(1000 * outcome.turnaround_s)
         if outcome.kind is Kind.UPDATE:
             return record_turnaround(walk, site, turnaround_ms, parent.update_count)
+        if outcome.kind is Kind.PASS and can_start_in_time(self._schedule, site):
+            walk = record_unexpected_pass(walk)
         return record_missed_turn(walk, site, turnaround_ms)
-
-    def _is_overdue(self, started_at: float, margin_s: float) -> bool:
-        context = self._context
-        return context.get_time() - started_at > context.manifest.walk.visit_deadline_s + margin_s
 
     def _get_parent_weights(self) -> CachedWeights | None:
         """Return the weights once they have arrived. Fail if they stop coming."""
@@ -250,64 +245,11 @@ class Turn:
         self._log_visit()
 
     def _poll_early_visit(self, chain: Chain) -> None:
-        """Append the result of this site's early visit, wait briefly for it, or pass."""
-        lookahead, now = self._lookahead, self._context.get_time()
-        visit, self._needed_at = lookahead.require_visit(chain), min(self._needed_at, now)
         if not is_linear_hash(get_linear_hash(self.parent)):
             self._weights.require_tail("token", chain, TOKEN_PRIORITY)
-        if visit is None:
-            self._wait_or_pass(min(lookahead.idle_since, self._needed_at), is_started=False)
-            return
-        visit.record_turn(self.parent, self._parent_time)
-        if not self._is_visit_logged:
+        self._outcome = self._early_turn.choose_outcome(chain)
+        if self._early_turn.has_visit and not self._is_visit_logged:
             self._log_visit()
-        if visit.result is None and self._is_overdue(visit.started_at, timeouts.VISIT_MARGIN_S):
-            visit.result, visit.ready_at = WorkerError(OVERDUE_MESSAGE), now
-        if isinstance(visit.result, ParallaxError):
-            lookahead.release_visit()
-            self._fail_visit(visit.result, visit.ready_at - visit.origin_at)
-        elif visit.result is not None and visit.ready_at <= now:
-            self._use_early_update(visit, visit.result)
-        else:
-            self._wait_or_pass(visit.origin_at, is_started=True)
-
-    def _wait_or_pass(self, origin_at: float, is_started: bool) -> None:
-        context, schedule, now = self._context, self._schedule, self._context.get_time()
-        if schedule.turnaround_s:
-            count = self._lookahead.pass_count
-            pass_at = get_pass_time(
-                schedule, context.site, self._needed_at, origin_at, is_started, count
-            )
-        else:
-            # The first update of a walk shows what is typical.
-            pass_at = self._needed_at + context.manifest.walk.visit_deadline_s
-        if now >= pass_at and context.topology.get_view().trainable - {context.site}:
-            self._outcome = Outcome(Kind.PASS, turnaround_s=is_started * (now - origin_at))
-        elif now < pass_at != self._poll_at:
-            self._poll_at = pass_at
-            context.host.clock.call_later(pass_at - now + TIMER_MARGIN_S, context.request_poll)
-
-    def _use_early_update(self, visit: EarlyVisit, early: EarlyUpdate) -> None:
-        """The parent's weights are needed only if they have no linear hash on a matching grid."""
-        context, parent = self._context, self.parent
-        if context.manifest.training.privacy.enabled:
-            early = early.refine_grid(parent)
-        child: ChildWeights | None
-        if (child := early.attach_to_record(parent)) is None:
-            if (base := self._get_parent_weights()) is None:
-                return
-            early = early.refine_to_grid(base.weights.grid_step)
-            try:
-                child = early.apply_to_weights(base.weights)
-            except ParallaxError as error:
-                self._lookahead.release_visit()
-                self._fail_visit(error)
-                return
-        assert early.visit.ancestor is not None
-        count = max(0, parent.step - visit.ancestor.step - visit.max_age)
-        ancestor = replace(early.visit.ancestor, overtaken_count=count, pass_count=visit.pass_count)
-        details = replace(early.visit, ancestor=ancestor)
-        self._finish_visit(details, child, visit.ready_at - visit.origin_at)
 
     def _create_job(self, base: CachedWeights) -> UpdateJob:
         self._is_working, self._job_started_at = True, self._context.get_time()
@@ -325,29 +267,18 @@ class Turn:
         self._job, duration_s = None, self._context.get_time() - self._job_started_at
         if isinstance(result, ParallaxError):
             self.delays.record_visit(duration_s, 0)
-            self._fail_visit(result)
+            self._outcome = report_failure(self._context, self.parent, result)
         else:
             assert trained is not None
             self.delays.record_visit(duration_s, trained.visit.train_s)
             self._meter.measure_update(trained.update)
-            self._finish_visit(trained.visit, result, duration_s)
+            self._outcome = report_update(self._context, trained.visit, result, duration_s)
 
     def _report_job(
         self, trained: TrainedUpdate | None, result: CachedWeights | ParallaxError
     ) -> None:
         self._finish_job(trained, result)
         self._on_outcome()
-
-    def _finish_visit(self, visit: Visit, child: ChildWeights, turnaround_s: float) -> None:
-        self._context.visit_backoff.record_success()
-        self._outcome = Outcome(Kind.UPDATE, child, visit, turnaround_s=turnaround_s)
-
-    def _fail_visit(self, error: ParallaxError, elapsed_s: float | None = None) -> None:
-        context = self._context
-        context.log_event(events.VisitFailed(slot=self.parent.slot + 1, cause=str(error)))
-        if isinstance(error, MachineFaultError):
-            context.visit_backoff.record_fault(str(error))
-        self._outcome = Outcome(Kind.SKIP, turnaround_s=elapsed_s or None)
 
     def _log_visit(self) -> None:
         context, self._is_visit_logged = self._context, True
