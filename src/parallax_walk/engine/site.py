@@ -334,13 +334,16 @@ class SiteEngine:
     def _should_defer_turn(self) -> bool:
         """Return whether this site, whose disk is slow, stays off the route after its last token.
 
-        Each token brings weights to store. A private visit also writes its charge while it holds
-        the token, which delays every trainable site with a faster disk.
+        Each token brings weights to store. A sequential private visit also writes its charge while
+        it holds the token, which delays every trainable site with a faster disk.
         """
         if self.replica.state.pending_saves:
             return True
         context, topology = self.context, self.context.topology
-        return context.manifest.training.privacy.enabled and any(
+        training = context.manifest.training
+        if training.get_lookahead_depth(self.replica.anchor.update_count):
+            return False
+        return training.privacy.enabled and any(
             site != context.site and not topology.advertisements[site].has_slow_disk
             for site in topology.get_view().trainable
         )
