@@ -59,10 +59,12 @@ class Schedule:
         return max(self.pace.interval_s, self.turnaround_s / (self.depth + 1))
 
     def is_current(self, record: Record) -> bool:
-        """Return whether a new schedule for `record` would be the same."""
-        return record.hash == self.record.hash and (
-            self._topology_view is self._context.topology.get_view()
-        )
+        """Return whether a new schedule for `record` would have the same holders."""
+        old, view = self._topology_view, self._context.topology.get_view()
+        if view is not old and view.members is old.members and view.trainable == old.trainable:
+            # Most changes concern links, and the tour follows those of the manifest.
+            self._topology_view = old = view
+        return record.hash == self.record.hash and view is old
 
     def describe_exclusion(self, site: int) -> str | None:
         remaining_ms = self._find_exclusions(self._topology_view, self.walk).get(site)
