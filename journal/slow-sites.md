@@ -56,13 +56,13 @@ What still delays the token is charged to a site, in the walk state: a leaky buc
 |---|---|
 | A factor of 32, not 20 | Ambiguous delays are capped at 4 s, so the measure is too low. At 20, a site with undeclared slow links returned after 120 s and cost 40 s more |
 | A site returns with a debt | Otherwise it had two free turns after each exclusion |
-| A first delay of up to 5 s is free | One regeneration, or one hiccup, must not break the bound on the wait |
+| A first delay of up to 5 s, or a first failed visit, is free | One regeneration, or one hung trainer, must not break the bound on the wait |
 | Training up to about ten times the median is free | A slow machine keeps its share |
 | A wait for weights goes to one site, by the larger part | Splitting it at the commit charged a healthy author too, probably because the slow receiver formed the certificate |
 | The wait for a witness round is subtracted, and does not excuse the visit | Excusing it hid a 10 s charge behind a wait of milliseconds |
 | A path's cost counts in the walk's time without its penalties | The 2 s penalty of an unstable link ran the clock ahead, and hid the very delay it stood for |
 
-What became worse: a site no longer returns 5 s after its suspensions end, but when its debt is paid or its node restarts. A first hang for the whole deadline costs a site 60 s, where it cost only that turn.
+What became worse: a site no longer returns 5 s after its suspensions end, but when its debt is paid or its node restarts. A second hang for the whole deadline costs a site 10 minutes, where it cost 8 rounds.
 A site that is suspended half of the time is now excluded, because each of its turns costs a second. Sites behind one congested link can all be excluded, up to a minority.
 
 A slow state disk still takes its own site off the route while a save is pending, because each token would add to its queue.

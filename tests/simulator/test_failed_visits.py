@@ -1,5 +1,7 @@
 """What failed visits cost their site, and what a hung trainer costs the others."""
 
+import re
+
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
@@ -31,24 +33,25 @@ def count_updates_until_visit(simulation):
     return checker.chosen[-1].step - start.step
 
 
-def test_one_brief_failure_costs_only_that_turn():
-    simulation = fail_visits(1, visit_deadline_s=4)
+def test_one_failed_visit_costs_only_that_turn():
+    simulation = fail_visits(1)
     assert simulation.get_status(0).is_trainer_ready
     assert count_updates_until_visit(simulation) <= get_max_gap_updates(SITE_COUNT)
 
 
-def test_one_long_failure_costs_the_minute_that_status_states():
-    simulation = fail_visits(1)
+def test_second_failure_costs_the_time_that_status_states():
+    simulation = fail_visits(2, visit_deadline_s=1)
     status = simulation.get_status(0)
     assert not status.is_trainer_ready
-    assert "off the route for 58 s" in status.trainer_error
-    update_count = count_updates_until_visit(simulation)
-    assert 0 < update_count - 55 * UPDATES_PER_S <= 2 * get_max_gap_updates(SITE_COUNT)
+    remaining_s = int(re.search(r"off the route for (\d+) s", status.trainer_error)[1])
+    assert 50 < remaining_s <= 2 * penalties.DEBT_FACTOR
+    excess_count = count_updates_until_visit(simulation) - remaining_s * UPDATES_PER_S
+    assert -UPDATES_PER_S < excess_count <= get_max_gap_updates(SITE_COUNT)
     assert simulation.get_status(0).trainer_error is None
 
 
 def test_restart_ends_an_exclusion():
-    simulation = fail_visits(1)
+    simulation = fail_visits(2)
     simulation.stop_sites([0])
     simulation.start_site(0)
     assert simulation.loop.run_until(lambda: simulation.get_status(0).is_trainer_ready, 5)
@@ -96,6 +99,6 @@ def test_checker_reports_a_ready_site_that_stays_off_the_route(monkeypatch):
 
 
 def test_checker_reports_an_exclusion_beyond_its_limit(monkeypatch):
-    monkeypatch.setattr(penalties, "FIRST_EXCLUSION_MS", 700_000)
+    monkeypatch.setattr(penalties, "MAX_EXCLUSION_MS", 700_000)
     with pytest.raises(ViolationError, match="P5: site 0 is excluded"):
-        fail_visits(1)
+        fail_visits(2)

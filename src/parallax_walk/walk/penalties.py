@@ -20,8 +20,13 @@ FREE_DELAY_MS, FIRST_EXCLUSION_MS = 5_000, 60_000
 MAX_UNCERTAIN_DELAY_MS = 4_000
 
 
-def charge_delay(state: WalkState, holder: Holder, delay_ms: int, now_ms: int) -> WalkState:
-    """Return `state` after the process `holder` has delayed the token, at the walk's `now_ms`."""
+def charge_delay(
+    state: WalkState, holder: Holder, delay_ms: int, now_ms: int, has_failed: bool = False
+) -> WalkState:
+    """Return `state` after the process `holder` has delayed the token, at the walk's `now_ms`.
+
+    A visit that `has_failed` has cost its site a turn, and its trainer is replaced.
+    """
     debts = {item.holder: item for item in state.penalties if item.paid_at_ms > now_ms}
     previous = debts.pop(holder, None)
     debt_ms = DEBT_FACTOR * delay_ms + (previous.paid_at_ms - now_ms if previous else 0)
@@ -30,7 +35,8 @@ def charge_delay(state: WalkState, holder: Holder, delay_ms: int, now_ms: int) -
         # The site returns with a debt, so its next delay excludes it at once, and for longer.
         excluded_until_ms, paid_at_ms = now_ms + debt_ms, now_ms + 2 * debt_ms
     else:
-        excluded_until_ms = now_ms + FIRST_EXCLUSION_MS if delay_ms > FREE_DELAY_MS else 0
+        is_free = has_failed or delay_ms <= FREE_DELAY_MS
+        excluded_until_ms = 0 if is_free else now_ms + FIRST_EXCLUSION_MS
         paid_at_ms = now_ms + debt_ms
     penalties = [*debts.values(), Penalty(holder, paid_at_ms, excluded_until_ms)]
     penalties.sort(key=lambda item: item.paid_at_ms)

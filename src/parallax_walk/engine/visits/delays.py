@@ -53,7 +53,7 @@ class DelayMeter:
         free_s = min(train_s, MAX_PROTECTED_SLOWDOWN * LEVEL_TOLERANCE * typical_s)
         self._visit_delay_s = duration_s - free_s - self.excused_s
 
-    def charge_delays(self, walk: WalkState, now_ms: int) -> WalkState:
+    def charge_delays(self, walk: WalkState, now_ms: int, has_failed: bool) -> WalkState:
         """Transfers at the rates that the manifest declares are no delay."""
         context, diff_size = self._context, self._schedule.record.diff_size
         slower_site = max(self._waits_s, key=self._waits_s.__getitem__)
@@ -67,5 +67,5 @@ class DelayMeter:
             is_unstable = site in self._handoff_s
             if delay_s > max(0 if is_unstable else MIN_DELAY_S, self._schedule.turnaround_s):
                 holder = context.topology.get_holder(site)
-                walk = charge_delay(walk, holder, round(1000 * delay_s), now_ms)
+                walk = charge_delay(walk, holder, round(1000 * delay_s), now_ms, has_failed)
         return walk

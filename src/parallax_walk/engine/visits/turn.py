@@ -202,7 +202,8 @@ class Turn:
     def _record_times(self, walk: WalkState, outcome: Outcome) -> WalkState:
         site, parent = self._context.site, self.parent
         now_ms = parent.walk_time_ms + round(1000 * (self._context.get_time() - self._parent_time))
-        walk = self.delays.charge_delays(remove_paid_penalties(walk, now_ms), now_ms)
+        walk = remove_paid_penalties(walk, now_ms)
+        walk = self.delays.charge_delays(walk, now_ms, has_failed=outcome.kind is Kind.SKIP)
         if outcome.turnaround_s is None:
             return walk
         turnaround_ms = math.ceil(1000 * outcome.turnaround_s)
