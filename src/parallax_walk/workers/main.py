@@ -23,7 +23,9 @@ from parallax_walk.workers.messages import (
 from parallax_walk.workers.trainer_worker import TrainerWorker
 from parallax_walk.workers.weight_buffer import WeightBuffer
 
-_INFERENCE_NICENESS, _FORKED_NICENESS = 10, 3
+_INFERENCE_NICENESS = 10
+# Forked workers share a machine, where the trainers of many sites must not starve a site's reads.
+_FORKED_NICENESS = {"inference": 1, "trainer": 6}
 _PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15
 _MAX_FREE_BYTES = 1 << 30
 
@@ -41,9 +43,8 @@ def serve_connection(connection: socket.socket, preloaded: AdapterModel | None) 
     channel.send(Started(os.getpid(), get_pid_namespace()))
     try:
         ctypes.CDLL(None).prctl(_PR_SET_NAME, hello.role.encode())
-        # Forked workers share a machine, where one site's trainer must not starve another's reads.
         if preloaded is not None:
-            os.nice(_FORKED_NICENESS)
+            os.nice(_FORKED_NICENESS[hello.role])
         elif hello.role == "inference":
             os.nice(_INFERENCE_NICENESS)
         model = _get_model(hello, preloaded)

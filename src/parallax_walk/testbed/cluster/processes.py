@@ -29,6 +29,9 @@ SINGLE_THREAD_ENVIRONMENT = {
 }
 # A worker is forked for each visit. With huge pages for torch's tensors it takes 15% less CPU time.
 HUGE_PAGE_ENVIRONMENT = {"THP_MEM_ALLOC_ENABLE": "1"}
+# On a saturated machine, other sites' training would suspend a node until its links time out.
+# The increments apply only as root, and leave the forked trainers at the harness's priority.
+NICE_INCREMENTS = {"launcher": -10, "fork": -6}
 PIPE_READ_SIZE = 1 << 16
 
 
@@ -87,6 +90,9 @@ class ProcessGroup:
         )
         if output is not None:
             os.close(output)
+        if increment := NICE_INCREMENTS.get(name.split("-")[0]):
+            with suppress(OSError):
+                os.setpriority(os.PRIO_PROCESS, process.pid, os.nice(0) + increment)
         self._services[name] = process
         return process.pid
 
