@@ -75,4 +75,5 @@ def _get_paths(config: NodeConfig, genesis_hash: bytes) -> tuple[Path, list[Path
     name = get_last_run_name(genesis_hash, config.site_id)
     path = Path(config.notes.privacy_budget_file).with_name(name)
     copy_paths = {Path(item).with_name(name) for item in config.notes.privacy_budget_copies}
-    return path, sorted(copy_paths - {path})
+    # A copy in the state directory would be restored together with the database.
+    return path, sorted(copy_paths - {path, Path(config.state_directory, name)})

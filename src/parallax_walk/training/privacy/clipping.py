@@ -1,5 +1,6 @@
 """Sums the clipped gradients of a batch's rows. No shape or branch depends on a row's content."""
 
+import itertools
 import math
 from collections.abc import Sequence
 
@@ -40,6 +41,8 @@ FULL_ERROR = 0.5
 # A shorter gradient is not scaled up further, which keeps its norm far from an underflow.
 _MIN_GRADIENT_NORM = 1e-6
 _PROBE_SHAPE, _PROBE_WEIGHT = (3, 7), 1e-4
+# The gradient of the first layers depends on every product of the forward and the backward pass.
+_PROBED_LAYER_COUNT = 7
 # Larger micro-batches are no faster. By `Tensor.is_cuda`.
 _MAX_TOKEN_COUNTS = {False: 1536, True: 16384}
 # Bounds the float32 copy of bfloat16 row gradients, in elements.
@@ -119,12 +122,23 @@ class RowClipper:
             replace_forward(self._layers),
             self._memory_fit.split_batches([batch], self.max_token_count) as micro_batches,
         ):
-            self._load_factors(torch.full_like(self._model.flat_weights, _PROBE_WEIGHT))
-            gradients = self._create_row_gradients(1, [True] * len(self._sizes))
+            weights = self._model.flat_weights.new_full([max(self._sizes)], _PROBE_WEIGHT)
+            weights, tensors = weights.to(self._dtype), self._model.spec.tensors
+            for layer in self._layers:
+                shapes = (tensors[index].shape for index in layer.factor_indices)
+                layer.factors = [weights[: math.prod(shape)].view(shape) for shape in shapes]
+            layers = self._layers[:_PROBED_LAYER_COUNT]
+            indices = {index for layer in layers for index in layer.factor_indices}
+            self._create_row_gradients(1, [index in indices for index in range(len(tensors))])
+            parts = [part for layer in layers for part in layer.row_gradients if part is not None]
             for micro_batch in micro_batches:
                 with select_attention(micro_batch.input_ids, self._dtype):
                     self.backpropagator.backpropagate_loss(micro_batch)
-        if not 0 < (magnitude := gradients.abs_().max().item()) < math.inf:
+        if (
+            not 0
+            < (magnitude := torch.stack([x.abs_().max() for x in parts]).max().item())
+            < math.inf
+        ):
             raise MachineFaultError(
                 f"the gradient of a public text has a magnitude of {magnitude}, so a private step "
                 "would be only noise"
@@ -177,10 +191,16 @@ class RowClipper:
             layer.factors = [parts[i].view(tensors[i].shape) for i in layer.factor_indices]
 
     def _create_row_gradients(self, row_count: int, is_selected: list[bool]) -> torch.Tensor:
-        """Return zeros by row, block and weight, to which the next backward pass adds."""
+        """Return a tensor by row, block and weight, to which the next backward pass adds.
+
+        The selected factors are zero, and the memory of the others is never touched.
+        """
         shape = (row_count, self._block_count, BLOCK_LENGTH)
-        gradients = torch.zeros(shape, dtype=self._dtype, device=self._model.device)
-        parts = gradients.flatten(1)[:, : self._model.spec.parameter_count].split(self._sizes, 1)
+        gradients = torch.empty(shape, dtype=self._dtype, device=self._model.device)
+        padding_size = gradients[0].numel() - self._model.spec.parameter_count
+        *parts, padding = gradients.flatten(1).split([*self._sizes, padding_size], 1)
+        for part in (*itertools.compress(parts, is_selected), padding):
+            part.zero_()
         tensors = self._model.spec.tensors
         for layer in self._layers:
             layer.row_gradients = [

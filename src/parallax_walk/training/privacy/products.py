@@ -16,6 +16,8 @@ _HAS_ONEDNN = torch.backends.mkldnn.is_available() and hasattr(
 _USES_ONEDNN = _HAS_ONEDNN and b"GenuineIntel" not in Path("/proc/cpuinfo").read_bytes()
 # Up to this width, fused bfloat16 attention on a CPU is slower than plain products in float32.
 _MAX_UNFUSED_WIDTH = 128
+# Up to this width, a temporary copy of the rows' gradients costs more than their products.
+_MAX_SHORT_ROW_LENGTH = 32
 
 
 def select_attention(
@@ -39,7 +41,9 @@ def add_row_products(
     destination: torch.Tensor, left: torch.Tensor, right: torch.Tensor, factor: float
 ) -> None:
     """Add `factor * left[row].T @ right[row]` to each `destination[row]`."""
-    if left.is_cpu and left.dtype == torch.float32 and left.shape[2] > right.shape[2]:
+    if left.is_cpu and left.dtype == torch.float32 and left.shape[1] <= _MAX_SHORT_ROW_LENGTH:
+        destination.baddbmm_(left.mT, right, alpha=factor)
+    elif left.is_cpu and left.dtype == torch.float32 and left.shape[2] > right.shape[2]:
         # MKL is four times faster if the result is wide rather than tall.
         destination.add_(torch.bmm(right.mT, left).mT, alpha=factor)
     else:
