@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.log import diff_log
+from parallax_walk.engine.log import diff_log, lag
 from parallax_walk.engine.log.messages import DiffRequest, GapRequest, StagedChunk
 from parallax_walk.engine.messages import Propose, WeightsRequest, decode_message
 from parallax_walk.engine.visits import committee
@@ -248,7 +248,7 @@ def cut_off_log(simulation, site):
 
 
 def test_learner_that_cannot_keep_up_is_not_named(monkeypatch):
-    monkeypatch.setattr(diff_log, "LAGGING_TIMEOUT_S", 1.0)
+    monkeypatch.setattr(lag, "LAG_TIMEOUT_S", 1.0)
     simulation = create_simulation()
     learner, first_slot = simulation.checker.chosen[-1].learner, len(simulation.checker.chosen)
     cut_off_log(simulation, learner)
@@ -271,7 +271,7 @@ def test_loss_of_every_acceptors_disk_loses_no_save():
 
 
 def test_acceptor_that_lags_behind_is_replaced(monkeypatch):
-    monkeypatch.setattr(diff_log, "LAGGING_TIMEOUT_S", 1.0)
+    monkeypatch.setattr(lag, "LAG_TIMEOUT_S", 1.0)
     simulation = create_simulation()
     site = simulation.list_acceptors()[-1]
     cut_off_log(simulation, site)

@@ -114,10 +114,10 @@ def test_hung_disk_fails_its_reads_and_queues_nothing_more():
     host.engine.weights.load(host.engine.weights.list_file_hashes()[0], results.append)
     simulation.loop.run_for(35)
     assert "not completed" in str(*results)
-    job_count, write_count = len(host._io_jobs), host.engine.weights._files.queue_length
+    job_count, write_count = len(host._io_jobs), host.engine.weights.files.queue_length
     simulation.wait_for_saves(30)
     assert len(host._io_jobs) == job_count < 100
-    assert host.engine.weights._files.queue_length <= write_count
+    assert host.engine.weights.files.queue_length <= write_count
 
 
 def test_suspension_during_a_write_is_no_storage_failure():
@@ -140,7 +140,7 @@ def test_slow_site_reports_its_disk_and_takes_no_more_tokens_than_it_can_save():
     assert "writes take seconds" in simulation.get_status(1).storage_error
     assert simulation.get_status(1).is_storage_slow
     assert len(engine.replica.state.pending_saves) <= 2
-    assert engine.weights._files.queue_length <= 16
+    assert engine.weights.files.queue_length <= 16
     assert count_events(simulation, 1, "saved") > save_count
 
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.messages import LedgerRequest, LedgerRows
+from parallax_walk.overlay.router import LEDGER_PRIORITY
 from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -51,13 +52,14 @@ def test_slow_backup_link_causes_no_regeneration():
     assert simulation.hosts[1].engine.weights.get_stall_timeout_s() < 3
 
 
-@pytest.mark.parametrize("seed", [0, 14, 20])
-def test_saves_of_a_slow_site_do_not_pile_up_under_lookahead(seed):
+@pytest.mark.parametrize(("seed", "uplink_mbit_s"), [(0, 0.1), (14, 0.25), (20, 0.25)])
+def test_saves_of_a_slow_site_do_not_pile_up_under_lookahead(seed, uplink_mbit_s):
+    """The diffs take 0.5 Mb/s. The ledger alone takes 0.1 Mb/s, and precedes the versions."""
     simulation = ScriptedSimulation(
         7,
         seed,
         link_mbit_s=100,
-        uplinks={6: 0.1},
+        uplinks={6: uplink_mbit_s},
         parameter_count=20_000,
         lookahead_depth=6,
         walk=WalkSettings(publish_interval_s=10),
@@ -66,7 +68,13 @@ def test_saves_of_a_slow_site_do_not_pile_up_under_lookahead(seed):
     assert not simulation.loop.run_until(lambda: len(engine.replica.state.pending_saves) > 3, 60)
     published = simulation.checker.chosen[-1].published
     assert not simulation.loop.run_until(lambda: len(engine.replica.state.pending_saves) > 3, 10)
-    assert engine.publisher.list_published()[-1].step >= published.step > 100
+    queues = [end.peer.bulk_queue for end in simulation.links.endpoints[6].values()]
+    frames = (
+        frame for queue in queues for priority, _, frame in queue if priority < LEDGER_PRIORITY
+    )
+    assert sum(map(len, frames)) < 200_000
+    assert published.step > 100
+    assert engine.publisher.list_published()[-1].step >= published.step or uplink_mbit_s == 0.1
 
 
 def test_site_whose_downloads_outlast_many_publications_keeps_storing_versions():

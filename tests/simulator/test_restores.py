@@ -98,10 +98,12 @@ def test_hidden_restores_of_all_acceptors_lose_nothing_without_the_receiver():
 
 def test_record_without_a_certificate_outlives_the_restore_of_its_voters():
     simulation = ScriptedSimulation(16)
-    backups, acceptors = [], simulation.list_acceptors()
+    backups, slots, acceptors = [], [], simulation.list_acceptors()
 
     def drop_votes(now, site, event, fields):
-        if event == "proposed" and {site, int(fields["receiver"][1:])}.isdisjoint(acceptors):
+        is_update = event == "proposed" and fields["kind"] == "update"
+        if is_update and {site, int(fields["receiver"][1:])}.isdisjoint(acceptors):
+            slots.append(fields["slot"])
             backups.extend(simulation.create_backups())
             simulation.links.message_faults.update(
                 dict.fromkeys(acceptors, MessageFaults(1, 0, 0, 0))
@@ -110,7 +112,8 @@ def test_record_without_a_certificate_outlives_the_restore_of_its_voters():
 
     simulation.listeners.append(drop_votes)
     assert simulation.loop.run_until(lambda: simulation.links.message_faults, 10)
-    assert simulation.checker.chosen[-1].hash not in simulation.checker.saved
+    assert simulation.loop.run_until(lambda: len(simulation.checker.chosen) > slots[0], 1)
+    assert simulation.checker.chosen[slots[0]].hash not in simulation.checker.saved
     simulation.restore_sites(acceptors, backups, "block_and_reboot")
     simulation.links.message_faults.clear()
     simulation.start_sites(acceptors)

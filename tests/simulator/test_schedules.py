@@ -7,7 +7,6 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.config.model import MAX_LOOKAHEAD_DEPTH
 from parallax_walk.testbed.simulator.runner import run_schedule, summarize_results
 from parallax_walk.testbed.simulator.schedule import FAULT_KINDS, LARGE_MANIFEST_SIZE, draw_schedule
 
@@ -49,7 +48,8 @@ def test_walk_without_faults_never_regenerates(site_count):
 
 def test_schedules_start_with_every_lookahead_depth():
     depths = {draw_schedule(seed, 5).lookahead_depth for seed in range(1500)}
-    assert depths == {*range(MAX_LOOKAHEAD_DEPTH + 1), "auto"}
+    assert depths == {*range(25), "auto"}
+    assert {draw_schedule(seed).lookahead_depth for seed in range(300)} >= {32, 64, 256}
 
 
 def test_summary_counts_depths_large_manifests_and_sites_without_diffs():

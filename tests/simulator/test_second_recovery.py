@@ -53,4 +53,7 @@ def test_publication_does_not_wait_for_the_time_between_the_backups(recoveries):
 
 def test_best_version_is_that_of_the_newer_backups(recoveries):
     _, last, record = recoveries
-    assert record.review.best == last.review.best
+    best, expected = record.review.best, last.review.best
+    # A review keeps its best version against one that is better only within the error.
+    assert 0 <= expected.held_out_loss - best.held_out_loss <= 2 * best.loss_error
+    assert best.step >= expected.step

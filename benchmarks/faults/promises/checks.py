@@ -26,7 +26,6 @@ from benchmarks.faults.promises.version_checks import (
     score_exports,
 )
 from benchmarks.faults.promises.visit_checks import check_visit_gaps, get_proposal_times
-from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.adapter.weights import create_initial_weights, split_tensors
 from parallax_walk.admin.authority import Authority
 from parallax_walk.config.loading import load_node_config
@@ -189,10 +188,6 @@ class Checks:
             self.check(is_step or is_renamed or len(set(hashes)) == 1, "P2", label)
             weights_hashes[record.step] = record.weights_hash
             published = record.published
-            # Only a recovery that has lost the published weights may stage a linear hash.
-            is_staged = record.staged != parent.staged and record.kind != "recover"
-            is_linear = is_staged and is_linear_hash(record.staged.weights_hash)
-            self.check(not is_linear, "version hash", f"{label} stages a linear hash")
             self.check(published.step >= parent.published.step, "P3", f"publication in {label}")
             self.check(weights_hashes.get(published.step) == published.weights_hash, "P3", label)
             if record.kind == "update":

@@ -102,7 +102,12 @@ class ProposeChild(_Input, frozen=True):
 
 
 class AcknowledgeSaves(_Input, frozen=True):
-    """More weights may be on disk, or more records committed."""
+    """More weights may be on disk, or more records committed.
+
+    `fetched` is an earlier witnessed record whose weights the site has stored for its saves.
+    """
+
+    fetched: Record | None = None
 
 
 class OpenBallot(_Input, frozen=True):

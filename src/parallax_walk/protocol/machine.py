@@ -43,8 +43,8 @@ def apply_input(state: ReplicaState, event: inputs.Input, environment: Environme
             holder.propose_child(ready, child)
         case inputs.DropToken():
             ready.update_state(held_token=None)
-        case inputs.AcknowledgeSaves():
-            saves.acknowledge_saves(ready, environment)
+        case inputs.AcknowledgeSaves(fetched):
+            saves.acknowledge_saves(ready, environment, fetched)
         case inputs.LearnChain(chain):
             learning.learn_chain(ready, environment, chain)
         case inputs.LearnWitnessed(chain):

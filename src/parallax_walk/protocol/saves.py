@@ -53,7 +53,7 @@ def record_keepers(ready: Ready, kept: Record, keeper_count: int) -> None:
         ready.update_state(pending_saves={**ready.state.pending_saves, **saves})
 
 
-def acknowledge_saves(ready: Ready, environment: Environment) -> None:
+def acknowledge_saves(ready: Ready, environment: Environment, fetched: Record | None) -> None:
     """An update is saved once it is witnessed, protected, and its certificate is on this disk."""
     state, witnessed = ready.state, ready.state.witnessed
     remaining = {}
@@ -62,7 +62,7 @@ def acknowledge_saves(ready: Ready, environment: Environment) -> None:
         if record.epoch < witnessed.epoch or record.slot + MAX_PENDING_SLOT_COUNT < witnessed.slot:
             continue
         is_witnessed = save.is_committed and record.slot <= witnessed.slot
-        if not (is_witnessed and _is_protected(save, witnessed, environment)):
+        if not (is_witnessed and _is_protected(save, witnessed, fetched, environment)):
             remaining[record_hash] = save
         elif state.fork is None:
             ready.durable_outputs.append(AcknowledgeSave(save.entry))
@@ -70,7 +70,9 @@ def acknowledge_saves(ready: Ready, environment: Environment) -> None:
         ready.update_state(pending_saves=remaining)
 
 
-def _is_protected(save: PendingSave, witnessed: Record, environment: Environment) -> bool:
+def _is_protected(
+    save: PendingSave, witnessed: Record, fetched: Record | None, environment: Environment
+) -> bool:
     """This disk needs weights with the update, or its diff if enough others have such weights."""
     record = save.entry.record
     if environment.has_stored_weights(record.weights_hash):
@@ -78,5 +80,9 @@ def _is_protected(save: PendingSave, witnessed: Record, environment: Environment
     if get_diff_hash(record) is None:
         return False
     is_kept = save.kept_slot is not None and save.kept_slot <= witnessed.slot
-    has_diff = environment.has_stored_diff(record.weights_hash)
-    return (is_kept and has_diff) or environment.has_stored_weights(witnessed.weights_hash)
+    return (is_kept and environment.has_stored_diff(record.weights_hash)) or any(
+        is_on_line(record, item)
+        and item.slot <= witnessed.slot
+        and environment.has_stored_weights(item.weights_hash)
+        for item in filter(None, (witnessed, fetched))
+    )

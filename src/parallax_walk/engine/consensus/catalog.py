@@ -90,12 +90,19 @@ class WeightCatalog:
         self._add_labels(state)
         return self._labels.get(weights_hash) or create_excluded_label(weights_hash)
 
+    def add_label(self, record: Record) -> None:
+        merge_labels(self._labels, [create_label(record, record)])
+
     def update_inventory(self, state: ReplicaState) -> Inventory:
         """Label the files that `state` names, and queue the result for the database."""
         self._add_labels(state)
         bases = self._weights.get_file_bases()
         unsaved = {save.entry.record.weights_hash for save in state.pending_saves.values()}
-        unwritten = [item for item in self._labels if item not in bases and item not in unsaved]
+        unwritten = [
+            item
+            for item in self._labels
+            if item not in bases and item not in unsaved and not self._weights.is_queued(item)
+        ]
         # A log can lag behind its records.
         newest_step = max(
             (self._labels[item].step for item in bases if item in self._labels), default=0

@@ -47,12 +47,18 @@ class Coordinator:
         calls.add_request_listener(self._observe_request)
 
     def find_coordinator(self) -> int | None:
-        """Return the acceptor with the lowest index, preferring those that advertise no fault."""
-        topology = self._context.topology
+        """Return the first acceptor with the fastest links, preferring those without a fault."""
+        topology, get_rate = self._context.topology, self._context.network.get_path_rate
         durable, known = topology.get_view().durable, topology.advertisements
         return min(
             (site for site, _ in self._replica.anchor.child_acceptors if site in durable),
-            key=lambda site: (known[site].is_unstable, bool(known[site].congested_neighbors), site),
+            key=lambda site: (
+                known[site].is_unstable,
+                bool(known[site].congested_neighbors),
+                known[site].is_lagging,
+                -get_rate(site),
+                site,
+            ),
             default=None,
         )
 

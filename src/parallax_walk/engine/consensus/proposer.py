@@ -6,7 +6,7 @@ from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.log.recipients import has_log, list_log_sites
+from parallax_walk.engine.log.recipients import has_log, list_log_sites, list_recipient_sites
 from parallax_walk.engine.log.staging import DiffStager
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
@@ -98,12 +98,14 @@ class Proposer:
         """Send the token, and then its record to the sites of the log, which have the others."""
         context, network, record = self._context, self._context.network, proposal.chain.tail
         token, receiver = Propose(_shorten_proposal(proposal), False), record.next_holder
-        sites = list_log_sites(proposal.chain) - {context.site}
+        sites = list_recipient_sites(context, proposal.chain) - {context.site}
         if receiver is not None and receiver.site != context.site:
             network.send(receiver.site, token)
         diff_hash = get_diff_hash(record)
         if is_elected:
-            network.multicast(sites, Propose(proposal, False))
+            network.multicast(
+                list_log_sites(proposal.chain) - {context.site}, Propose(proposal, False)
+            )
         elif update is not None and diff_hash is None:
             self.sender.send_proposal(token, (), update)
         else:

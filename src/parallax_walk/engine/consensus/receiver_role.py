@@ -6,10 +6,11 @@ from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import DiffLog
-from parallax_walk.engine.log.recipients import has_log, list_log_sites
+from parallax_walk.engine.log.recipients import has_log, list_recipient_sites
+from parallax_walk.engine.log.weight_target import WeightTarget
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
+from parallax_walk.overlay.router import LEDGER_PRIORITY
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
 from parallax_walk.protocol.inputs import AcknowledgeSaves
@@ -17,6 +18,7 @@ from parallax_walk.protocol.messages import Commit
 from parallax_walk.protocol.outputs import AcknowledgeSave, AnnounceCommit
 from parallax_walk.protocol.records import Entry, Kind, Record
 from parallax_walk.protocol.saves import get_diff_hash
+from parallax_walk.protocol.state import PendingSave
 from parallax_walk.walk.state import decode_walk_state
 
 # Sites that the token cannot reach before the next commit only need to hear that their visit is
@@ -24,8 +26,12 @@ from parallax_walk.walk.state import decode_walk_state
 FAR_COMMIT_COUNT = 4
 # A certificate for a fast token goes to the site that it will reach in this time.
 COMMIT_LEAD_MS = 250
-# A receiver of a staged diff waits this long after the witness round for one with enough keepers.
+# A receiver of a staged diff waits for a round with enough keepers for this long, and for two
+# downloads of new acceptors. Otherwise hundreds of receivers would compete with those.
 KEEPER_TIMEOUT_S = 2.5
+# A site is behind if it has lacked received diffs for the first time, and now lacks several. It
+# stays so for as long again, up to the second, so that its link also carries versions.
+BACKLOG_TIMEOUT_S, MAX_REST_S = 0.4, 4.0
 
 
 class ReceiverRole:
@@ -36,9 +42,11 @@ class ReceiverRole:
         self._replica = replica
         self._weights = weights
         self._log = log
+        self._target = WeightTarget(context, weights, "save", LEDGER_PRIORITY - 1)
         self._committed_records: list[Record] = []
         # Since when a save has been witnessed without its keepers or its diff.
         self._unprotected_since = math.inf
+        self._backlog_since, self._behind_until = math.inf, -math.inf
         self._quiet_until = float("-inf")
         self._has_walk_started = replica.anchor.has_walk_started
         replica.add_commit_listener(self._log_elections)
@@ -50,16 +58,22 @@ class ReceiverRole:
         """Whether the process was suspended so recently that it reports no save."""
         return self._context.get_time() < self._quiet_until
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether the token brings diffs faster than this site's link does."""
+        return self._context.get_time() < self._behind_until
+
     def record_suspension(self) -> None:
         self._quiet_until = self._context.get_time() + timeouts.QUIET_PERIOD_S
 
     def poll(self) -> None:
         replica, chain = self._replica, self._replica.latest.chain
         if replica.state.pending_saves and not self.is_quiet:
-            replica.apply_input(AcknowledgeSaves())
-        saves = [save.entry for save in replica.state.pending_saves.values()]
-        entries = [entry for entry in saves if get_diff_hash(entry.record) is None]
-        self._protect_staged_saves([item.record for item in saves if item not in entries])
+            fetched = self._target.committed
+            replica.apply_input(AcknowledgeSaves(fetched.anchor if fetched else None))
+        saves = replica.state.pending_saves.values()
+        self._protect_staged_saves([save for save in saves if get_diff_hash(save.entry.record)])
+        entries = [save.entry for save in saves if get_diff_hash(save.entry.record) is None]
         self._require_received_weights(entries)
         voters = filter(self._context.topology.is_present, chain.anchor.child_acceptors)
         # Without a quorum, keep the uncommitted weights: their voters may come back restored.
@@ -69,18 +83,32 @@ class ReceiverRole:
             if not self._weights.is_stored(entry.record.weights_hash):
                 self._weights.store(entry.record.weights_hash)
 
-    def _protect_staged_saves(self, records: list[Record]) -> None:
+    def _protect_staged_saves(self, saves: list[PendingSave]) -> None:
         """Store their diffs, and the witnessed weights if too few other disks have those."""
         weights, witnessed, now = self._weights, self._replica.witnessed, self._context.get_time()
-        for record in records:
-            self._log.require_diff(record)
-        if not any(record.slot <= witnessed.anchor.slot for record in records):
-            self._unprotected_since = math.inf
+        missing_count = sum(self._log.lacks_diff(save.entry.record) for save in saves)
+        self._backlog_since = min(self._backlog_since, now) if missing_count else math.inf
+        backlog_s = now - self._backlog_since
+        if backlog_s > BACKLOG_TIMEOUT_S and (missing_count > 1 or self.is_behind):
+            self._behind_until = now + min(backlog_s, MAX_REST_S)
+        needs_weights = False
+        for entry, _, kept_slot in saves:
+            is_obtainable = self._log.require_diff(entry.record)
+            if entry.record.slot <= witnessed.anchor.slot:
+                needs_weights |= kept_slot is None or not is_obtainable
+        if not needs_weights:
+            self._unprotected_since, self._target.committed = math.inf, None
             return
         self._unprotected_since = min(self._unprotected_since, now)
-        is_due = now - self._unprotected_since > KEEPER_TIMEOUT_S and not self._log.is_following
-        if is_due and weights.require_tail("save", witnessed, ACCEPTOR_PRIORITY):
-            weights.store(witnessed.anchor.weights_hash)
+        download_s = self._context.snapshot_size / self._context.network.slowest_bytes_per_s
+        is_due = (
+            now - self._unprotected_since > KEEPER_TIMEOUT_S + 2 * download_s
+            and not self._log.is_following
+        )
+        if is_due and (fetched := self._target.require_weights(witnessed)):
+            assert self._target.committed is not None
+            self._replica.add_label(self._target.committed.anchor)
+            weights.files.save(fetched, as_snapshot=True)
 
     def _require_received_weights(self, entries: list[Entry]) -> None:
         """The token may have left before its weights arrived, and a save still needs them."""
@@ -107,6 +135,8 @@ class ReceiverRole:
         context, entry, record = self._context, output.committed.entries[0], output.committed.anchor
         destinations = {record.author, *dict(record.acceptors), *dict(record.child_acceptors)}
         if has_log(context, self._replica.latest.chain):
+            # A spare acceptor needs at once only the certificate that begins a term.
+            destinations = destinations if record.closes_term else set()
             destinations.update(self._list_waiting_sites())
         else:
             route = decode_walk_state(entry.walk_state).route
@@ -118,7 +148,10 @@ class ReceiverRole:
     def _list_waiting_sites(self) -> list[int]:
         """The token carries a certificate on, and every member gets that of each witness round."""
         chain = self._replica.latest.chain
-        sites = [*list_log_sites(chain), *(record.author for record in self._committed_records)]
+        sites = [
+            *list_recipient_sites(self._context, chain),
+            *(record.author for record in self._committed_records),
+        ]
         sites += chain.tail.next_holder[:1] if chain.tail.next_holder else ()
         if chain.uncommitted_count > MAX_UNCOMMITTED_COUNT // 8:
             count = COMMIT_LEAD_MS // max(1, chain.tail.typical_interval_ms)

@@ -179,6 +179,10 @@ class Replica:
     def set_listed_versions(self, versions: list[Version]) -> None:
         self._catalog.listed_versions = versions
 
+    def add_label(self, record: Record) -> None:
+        """Name the committed `record` in the next file of its weights, however old it is."""
+        self._catalog.add_label(record)
+
     def get_pinned_hashes(self) -> Iterator[bytes]:
         """Yield the weights that a restart, a regeneration, a save or a recovery may need."""
         yield from self._catalog.list_pinned_hashes(self.state)

@@ -12,10 +12,17 @@ from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_pool import DiffPool
 from parallax_walk.engine.log.diff_summary import DiffSummary
-from parallax_walk.engine.log.recipients import has_log, is_spare_acceptor, list_log_sites
+from parallax_walk.engine.log.lag import LagMonitor
+from parallax_walk.engine.log.recipients import (
+    get_spare_timeout_s,
+    has_log,
+    is_spare_acceptor,
+    list_log_sites,
+)
+from parallax_walk.engine.log.weight_target import WeightTarget
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.weights.cache import CachedWeights
-from parallax_walk.engine.weights.files import MAX_CHAIN_LENGTH
+from parallax_walk.engine.weights.files import MAX_LOG_LENGTH
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
@@ -30,17 +37,12 @@ CHECKPOINT_SIZE_RATIO = 8
 MIN_CHECKPOINT_INTERVAL, MAX_CHECKPOINT_INTERVAL = 24, 256
 # A site that is further behind the newest record fetches weights instead of diffs.
 MAX_LAG_COUNT = 4 * MAX_UNCOMMITTED_COUNT
-# Below both, MAX_CHAIN_LENGTH diffs and a halving of the grid cannot take a weight beyond int32.
+# Below both, MAX_LOG_LENGTH diffs and a halving of the grid cannot take a weight beyond int32.
 MAX_DELTA, MAX_MAGNITUDE = 2**17, 2**28
-# The wait for a late record, and for a source to start sending weights.
-RECORD_TIMEOUT_S, TARGET_TIMEOUT_S = 0.2, 1.5
-# A spare acceptor follows once nothing has been committed for this long, or for two intervals
-# between updates, because the commits may be waiting for it after all.
-SPARE_TIMEOUT_S = 1.0
+# The wait for a record that is committed before it arrives.
+RECORD_TIMEOUT_S = 0.2
 # A log is current while it lacks no committed record that is older than this.
 MAX_CURRENT_LAG_MS = 1000
-# A site advertises for the second time that its log was not current for the first, or a download.
-LAGGING_TIMEOUT_S, LAGGING_DURATION_S = 5.0, 300.0
 FETCH_PURPOSE = "log"
 
 DiffsCallback = Callable[[list[tuple[bytes, bytes]] | ParallaxError], None]
@@ -63,10 +65,9 @@ class DiffLog:
         # The weights that only an applied diff can verify.
         self._unlinked_hashes: set[bytes] = set()
         self._observed_chain: Chain | None = None
-        self._committed_at = self._connected_at = self._current_at = context.get_time()
-        self._lagging_until = -math.inf
-        # The committed record whose weights are being obtained, and since when.
-        self._target: tuple[Chain, float] | None = None
+        self._committed_at = self._connected_at = context.get_time()
+        self._lag = LagMonitor()
+        self._target = WeightTarget(context, weights, FETCH_PURPOSE, ACCEPTOR_PRIORITY)
         self._appended_hash = b""
         self._chain_length = self._magnitude_bound = 0
         self._chain_key: object = None
@@ -79,7 +80,7 @@ class DiffLog:
 
     @property
     def is_lagging(self) -> bool:
-        return self._context.get_time() < self._lagging_until
+        return self._lag.is_lagging(self._context.get_time())
 
     def store_checkpoint(self, entry: CachedWeights) -> None:
         """Write committed weights as a snapshot, which releases the diffs before them."""
@@ -87,12 +88,9 @@ class DiffLog:
         self._files.save(entry, as_snapshot=True)
 
     def list_pinned_hashes(self) -> list[bytes]:
-        if not self.is_following:
-            return []
-        return [
-            self._appended_hash,
-            *([self._target[0].anchor.weights_hash] if self._target else ()),
-        ]
+        target = self._target.committed
+        hashes = [self._appended_hash, *([target.anchor.weights_hash] if target else ())]
+        return hashes if self.is_following else []
 
     def read_diffs(self, base_hash: bytes, weights_hash: bytes, callback: DiffsCallback) -> bool:
         """Pass the hash of each result and its diff to `callback`, oldest first, or return False.
@@ -128,10 +126,16 @@ class DiffLog:
         """Call this for every valid proposal. One that is committed on arrival is needed too."""
         self._observe_records(entry.record for entry in chain.entries)
 
-    def require_diff(self, record: Record) -> None:
-        """Store the diff of a record that this site received. Callers repeat the call."""
-        if not self.is_following:
-            self._append_diff(record)
+    def lacks_diff(self, record: Record) -> bool:
+        return not (self._is_logged(record) or self._pool.get_diff(get_diff_hash(record) or b""))
+
+    def require_diff(self, record: Record) -> bool:
+        """Work toward storing the diff of a received `record`, or return False if that fails."""
+        if self._is_logged(record):
+            return self._files.has_diff(record.weights_hash)
+        is_refused = not self.is_following and self._append_diff(record)
+        has_failed = self._pool.has_failed(get_diff_hash(record) or b"")
+        return record.parent_hash in self._records and not (is_refused or has_failed)
 
     def poll(self) -> None:
         chain = self._replica.latest.chain
@@ -142,13 +146,14 @@ class DiffLog:
         if self.is_following:
             self._follow_chain(chain)
         else:
-            self._target = self._observed_chain = self._chain_key = None
+            self._target.committed = self._observed_chain = self._chain_key = None
             self._chain_length, self._pool.is_log_current = 0, False
             self._unlogged.clear()
-        if self._pool.is_log_current or not is_log_site:
-            self._current_at = now
-        elif self._committed_at - self._current_at > LAGGING_TIMEOUT_S + self._get_download_s():
-            self._lagging_until = now + LAGGING_DURATION_S
+            if chain.tail.next_holder == context.holder:
+                self.observe_chain(chain)
+        is_behind = is_log_site and not self._pool.is_log_current
+        download_s = context.snapshot_size / context.network.slowest_bytes_per_s
+        self._lag.record_state(is_behind, self._committed_at, now, download_s)
         self._pool.poll()
 
     def find_missing_author(self) -> int | None:
@@ -164,12 +169,8 @@ class DiffLog:
 
     def _is_spare(self, chain: Chain) -> bool:
         context = self._context
-        timeout_s = max(SPARE_TIMEOUT_S, 2 * chain.tail.typical_interval_ms / 1000)
-        is_stalled = context.get_time() - self._committed_at > timeout_s
+        is_stalled = context.get_time() - self._committed_at > get_spare_timeout_s(chain)
         return not is_stalled and is_spare_acceptor(context, chain, context.site)
-
-    def _get_download_s(self) -> float:
-        return self._context.snapshot_size / self._context.network.slowest_bytes_per_s
 
     def _record_commits(self, records: list[Record]) -> None:
         self._committed_at = self._context.get_time()
@@ -233,7 +234,7 @@ class DiffLog:
         is_in_range = summary.delta_bound <= MAX_DELTA and self._magnitude_bound <= MAX_MAGNITUDE
         is_linked = name == weights_hash and is_in_range
         if is_linked or not self.is_following:
-            if self._chain_length < MAX_CHAIN_LENGTH:
+            if self._chain_length < MAX_LOG_LENGTH:
                 files.append_diff(weights_hash, parent.weights_hash, diff.blob, is_linked)
                 self._appended_hash = weights_hash
         else:
@@ -281,7 +282,7 @@ class DiffLog:
         elif self._chain_length > 2 * self._get_checkpoint_interval() and not files.queue_length:
             self._store_committed_weights()
         else:
-            self._target = None
+            self._target.committed = None
 
     def _measure_chain(self, newest: Record) -> None:
         """Count the committed diffs after the last checkpoint, given the newest weights on disk."""
@@ -304,18 +305,7 @@ class DiffLog:
             self._weights.store(chain.tail.weights_hash)
 
     def _store_committed_weights(self) -> None:
-        """Keep to one record while its weights are on their way, since the anchor moves on."""
-        weights, now = self._weights, self._context.get_time()
-        target, chosen_at = self._target or (self._replica.committed, now)
-        weights_hash = target.anchor.weights_hash
-        if weights.is_queued(weights_hash):
-            return
-        is_stored = weights.has_snapshot(weights_hash) and weights.is_stored(weights_hash)
-        is_awaited = weights.is_transferring(FETCH_PURPOSE) or weights.get(weights_hash)
-        if is_stored or not (is_awaited or now - chosen_at < TARGET_TIMEOUT_S):
-            target, chosen_at = self._replica.committed, now
-        self._target = target, chosen_at
-        if entry := weights.require_tail(FETCH_PURPOSE, target, ACCEPTOR_PRIORITY):
+        if entry := self._target.require_weights(self._replica.committed):
             self.store_checkpoint(entry)
 
     def _get_checkpoint_interval(self) -> int:

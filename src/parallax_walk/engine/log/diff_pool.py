@@ -18,11 +18,15 @@ from parallax_walk.protocol.records import Record, compute_hash
 MEMORY_BUDGET_BYTES = 64 << 20
 # A diff waits for the token, and once it is in the log, for the acceptors that lag behind.
 WAITING_TIMEOUT_S, LOGGED_TIMEOUT_S = 300.0, 10.0
-MAX_ASSEMBLY_COUNT, MAX_REQUEST_COUNT = 256, 64
+MAX_ASSEMBLY_COUNT = 256
+# The number of open requests rises with each quick reply within this range, and falls at a timeout.
+MIN_REQUEST_COUNT, MAX_REQUEST_COUNT = 2, 64
 ASSEMBLY_TIMEOUT_S, EXPIRY_INTERVAL_S = 30.0, 1.0
 # A named diff is fetched if no diff has come for the first time, or this one not for the second.
 QUIET_TIMEOUT_S, OVERTAKEN_TIMEOUT_S = 0.15, 1.0
 REQUEST_TIMEOUT_S, RETRY_INTERVAL_S = 0.5, 1.0
+# Each timeout of a request doubles all timeouts. They decay in each second without a fetch.
+MAX_TIMEOUT_FACTOR, TIMEOUT_DECAY = 16.0, 0.8
 
 
 @dataclass(slots=True)
@@ -93,6 +97,8 @@ class DiffPool:
         # When a chunk last came from each site, and from any.
         self._chunk_times: dict[int, float] = {}
         self._chunk_time = self._expired_at = float("-inf")
+        # On a full link every request times out, and its reply makes the queue longer.
+        self._timeout_factor, self._max_request_count = 1.0, MIN_REQUEST_COUNT
         self.is_log_current = False
         context.network.subscribe(StagedChunk, self._receive_chunk)
         context.network.subscribe(DiffRequest, self._receive_request)
@@ -168,6 +174,8 @@ class DiffPool:
         if now - self._expired_at < EXPIRY_INTERVAL_S:
             return
         self._expired_at = now
+        if not self._fetches:
+            self._timeout_factor = max(1.0, TIMEOUT_DECAY * self._timeout_factor)
         self._waiting.evict_diffs()
         self._logged.evict_diffs()
         fetches, incoming = self._fetches.items(), self._incoming.items()
@@ -180,21 +188,29 @@ class DiffPool:
         if source is not None:
             progress_at = max(fetch.started_at, self._chunk_times.get(source, fetch.started_at))
             transfer_s = context.network.estimate_transfer_s(source, record.diff_size)
-            return source not in reachable or now - progress_at > REQUEST_TIMEOUT_S + 3 * transfer_s
+            timeout_s = self._timeout_factor * (REQUEST_TIMEOUT_S + 3 * transfer_s)
+            return source not in reachable or now - progress_at > timeout_s
         if fetch.asked_sites or fetch.has_failed:
             return now >= fetch.started_at
         incoming = self._incoming.get((record.author, diff_hash))
         progress_at = max(fetch.started_at, incoming.updated_at if incoming else fetch.started_at)
         # The author's copy may be queued behind other diffs.
-        progress_at = max(progress_at, min(self._chunk_time, progress_at + OVERTAKEN_TIMEOUT_S))
+        overtaken_at = progress_at + self._timeout_factor * OVERTAKEN_TIMEOUT_S
+        idle_s = now - max(progress_at, min(self._chunk_time, overtaken_at))
         transfer_s = record.diff_size / context.network.slowest_bytes_per_s
-        return now - progress_at > QUIET_TIMEOUT_S + 2 * transfer_s * (record.author in reachable)
+        timeout_s = self._timeout_factor * (QUIET_TIMEOUT_S + 2 * transfer_s)
+        return idle_s > (timeout_s if record.author in reachable else QUIET_TIMEOUT_S)
 
     def _send_request(
         self, fetch: _Fetch, request: DiffRequest, list_sources: Callable[[], Iterable[int]]
     ) -> None:
-        context, fetch.source = self._context, None
-        if sum(item.source is not None for item in self._fetches.values()) >= MAX_REQUEST_COUNT:
+        context = self._context
+        if fetch.source in context.topology.get_view().reachable:
+            self._timeout_factor = min(2 * self._timeout_factor, MAX_TIMEOUT_FACTOR)
+            self._max_request_count = MIN_REQUEST_COUNT
+        fetch.source = None
+        request_count = sum(item.source is not None for item in self._fetches.values())
+        if request_count >= self._max_request_count:
             return
         candidates = context.topology.get_view().reachable - fetch.asked_sites - {context.site}
         fetch.source = next((site for site in list_sources() if site in candidates), None)
@@ -218,6 +234,9 @@ class DiffPool:
             return
         self._incoming.pop(key, None)
         blob = b"".join(incoming.assembly.prefix)
+        fetch = self._fetches.get(chunk.diff_hash)
+        if fetch and fetch.source == origin and now - fetch.started_at < REQUEST_TIMEOUT_S:
+            self._max_request_count = min(self._max_request_count + 1, MAX_REQUEST_COUNT)
         if compute_hash(blob) == chunk.diff_hash:
             self.add_diff(chunk.diff_hash, blob, origin if chunk.needs_receipt else None)
         else:

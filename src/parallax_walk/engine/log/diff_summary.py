@@ -5,6 +5,7 @@ from typing import NamedTuple
 from parallax_walk.adapter.linear_hash import add_hashes, hash_deltas, refine_hash
 from parallax_walk.adapter.update import get_delta_bound, scale_deltas
 from parallax_walk.adapter.update_codec import decode_deltas
+from parallax_walk.engine.visits.early_update import get_linear_hash
 from parallax_walk.errors import CorruptDataError
 from parallax_walk.protocol.records import Record
 from parallax_walk.training.update_limit import measure_norm
@@ -21,9 +22,7 @@ class DiffSummary(NamedTuple):
 
     def name_result(self, parent: Record) -> bytes | None:
         """Return the linear hash of the result, or None if that takes the weights of `parent`."""
-        version_hash, linear_hash = parent.version_hashes or (None, b"")
-        name = linear_hash if version_hash == parent.weights_hash else parent.weights_hash
-        refined = refine_hash(name, self.grid_step, self.parameter_count)
+        refined = refine_hash(get_linear_hash(parent), self.grid_step, self.parameter_count)
         return refined and add_hashes(refined, self.deltas_hash)
 
 

@@ -1,12 +1,18 @@
 """Which sites keep the log, and so get every record and staged diff."""
 
+import math
+
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.pacing import get_pace
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.saves import get_diff_hash
 
 # The share of an acceptor's link that the diffs may take.
 MAX_LINK_SHARE = 0.75
+SPARE_TIMEOUT_S = 1.0
+# Unless they are paced, updates follow each other within this many times the planned interval.
+MAX_INTERVAL_RATIO = 4
 
 
 def has_log(context: Context, chain: Chain) -> bool:
@@ -21,18 +27,52 @@ def list_log_sites(chain: Chain) -> set[int]:
     return sites if chain.tail.learner is None else sites | {chain.tail.learner}
 
 
+def list_recipient_sites(context: Context, chain: Chain) -> set[int]:
+    """Return the sites that get every record and diff. The spare ones get only repeats."""
+    return {site for site in list_log_sites(chain) if not is_spare_acceptor(context, chain, site)}
+
+
+def get_spare_timeout_s(chain: Chain) -> float:
+    """Return the stall after which a spare acceptor follows, since a commit may need it."""
+    return max(SPARE_TIMEOUT_S, 2 * chain.tail.typical_interval_ms / 1000)
+
+
 def is_spare_acceptor(context: Context, chain: Chain, site: int) -> bool:
-    """Return whether diffs would fill the link of `site`, and a quorum of faster acceptors is up.
+    """Return whether `site` cannot take all diffs, and a quorum of faster acceptors is up.
 
     The walk would not wait for it, so its diffs would pile up and starve its other traffic.
     """
-    get_rate, interval_s = context.network.get_path_rate, chain.tail.typical_interval_ms / 1000
-    if not interval_s or chain.tail.diff_size <= MAX_LINK_SHARE * interval_s * get_rate(site):
+    topology, get_rate = context.topology, context.network.get_path_rate
+    view, known = topology.get_view(), topology.advertisements
+    if site not in view.reachable or site not in known:
         return False
-    durable = context.topology.get_view().durable
+    is_lagging = known[site].is_lagging and has_log(context, chain)
+    if not (is_lagging or _is_outpaced(context, chain, site)):
+        return False
     faster_voters = [
         voter
-        for voter in filter(context.topology.is_present, chain.get_voters())
-        if voter.site in durable and get_rate(voter.site) > get_rate(site)
+        for voter in filter(topology.is_present, chain.get_voters())
+        if voter.site in view.durable
+        and not known[voter.site].is_lagging
+        and (is_lagging or get_rate(voter.site) > get_rate(site))
     ]
     return all(has_quorum(record, faster_voters) for record in (chain.anchor, chain.tail))
+
+
+def _is_outpaced(context: Context, chain: Chain, site: int) -> bool:
+    """Return whether the diffs would fill the declared links of `site`."""
+    min_interval_s = chain.tail.diff_size / context.network.get_path_rate(site) / MAX_LINK_SHARE
+    return (
+        0 < _estimate_interval_s(context, chain) < min_interval_s
+        and get_pace(context, chain.entries[-1]).interval_s < min_interval_s
+        # Without lookahead the token waits for a site that trains, which then catches up.
+        and (site not in context.topology.get_view().trainable or has_log(context, chain))
+    )
+
+
+def _estimate_interval_s(context: Context, chain: Chain) -> float:
+    """The record's own estimate follows the start of a walk with lookahead too slowly."""
+    tail, member_count = chain.tail, len(context.topology.static_view.members)
+    depth = min(context.manifest.training.get_lookahead_depth(tail.update_count), member_count - 1)
+    planned_ms = MAX_INTERVAL_RATIO * tail.typical_visit_ms / (depth + 1) if depth else math.inf
+    return min(tail.typical_interval_ms, planned_ms) / 1000

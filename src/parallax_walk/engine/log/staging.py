@@ -3,12 +3,14 @@
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_pool import DiffPool
 from parallax_walk.engine.log.messages import DiffReceipt
-from parallax_walk.engine.log.recipients import is_spare_acceptor, list_log_sites
+from parallax_walk.engine.log.recipients import list_recipient_sites
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.protocol.records import Holder, get_quorum_size
 
 RESEND_TIMEOUT_S, MAX_BACKOFF_EXPONENT = 1.0, 5
+# A process that owes this many receipts gets a diff only if the quorum needs it, or after the time.
+MAX_OWED_COUNT, OWED_TIMEOUT_S = 2, 30.0
 
 
 class DiffStager:
@@ -23,6 +25,8 @@ class DiffStager:
         self._recipients: set[Holder] = set()
         self._receipts: set[Holder] = set()
         self._sent_at, self._resend_count = 0.0, 0
+        # When each diff was sent to a process that has not sent its receipt.
+        self._owed_times: dict[Holder, list[float]] = {}
         # The sites whose receipts for the newest diff showed that their logs are up to date.
         self.current_sites: set[int] = set()
         context.network.subscribe(DiffReceipt, self._receive_receipt)
@@ -31,23 +35,32 @@ class DiffStager:
         """Return whether a quorum of acceptors has checked `diff`. Callers repeat the call."""
         context, chain = self._context, self._replica.latest.chain
         if diff_hash != self._diff_hash:
-            self._diff_hash, self._resend_count = diff_hash, 0
+            self._diff_hash, self._resend_count, self._sent_at = diff_hash, 0, context.get_time()
             for sites in (self._recipients, self._receipts, self.current_sites):
                 sites.clear()
         is_staged = self._has_quorum()
-        if not is_staged and self._recipients and self._is_overdue(len(diff)):
+        if not is_staged and self._is_overdue(len(diff)):
             self._recipients, self._resend_count = set(self._receipts), self._resend_count + 1
-        reachable = context.topology.get_view().reachable
+        sites = list_recipient_sites(context, chain) & context.topology.get_view().reachable
+        holders, now = list(map(context.topology.get_holder, sorted(sites))), context.get_time()
+        self._owed_times = {
+            holder: [t for t in self._owed_times.get(holder, ()) if now - t < OWED_TIMEOUT_S]
+            for holder in holders
+        }
         recipients = [
             holder
-            for holder in map(
-                context.topology.get_holder, sorted(list_log_sites(chain) & reachable)
+            for holder in holders
+            if holder not in self._recipients
+            and (
+                len(self._owed_times[holder]) < MAX_OWED_COUNT
+                or (self._resend_count and not is_staged)
             )
-            if holder not in self._recipients and not is_spare_acceptor(context, chain, holder.site)
         ]
         if recipients:
             self._recipients.update(recipients)
-            self._sent_at = context.get_time()
+            self._sent_at = now
+            for holder in recipients:
+                self._owed_times[holder].append(now)
             priorities = {site: ACCEPTOR_PRIORITY for site, _ in recipients if site != context.site}
             self._pool.send_diff(diff_hash, diff, priorities, needs_receipt=True)
             self._pool.add_diff(
@@ -80,7 +93,10 @@ class DiffStager:
 
     def _receive_receipt(self, origin: int, receipt: DiffReceipt) -> None:
         topology = self._context.topology
-        if receipt.diff_hash == self._diff_hash and origin in topology.advertisements:
+        if origin not in topology.advertisements:
+            return
+        del self._owed_times.get(topology.get_holder(origin), [])[:1]
+        if receipt.diff_hash == self._diff_hash:
             had_quorum = self._has_quorum()
             self._receipts.add(topology.get_holder(origin))
             if receipt.is_current:

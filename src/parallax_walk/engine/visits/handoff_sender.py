@@ -5,12 +5,13 @@ from collections.abc import Sequence
 from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.recipients import list_log_sites
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.engine.weights.diff_sender import UpdatePush, send_proposal
 from parallax_walk.engine.weights.recipients import get_diff_size, list_recipients
-from parallax_walk.overlay.router import Branch
+from parallax_walk.overlay.router import Branch, list_destinations
 from parallax_walk.protocol.chain import Chain
 
 
@@ -42,6 +43,9 @@ class HandoffSender:
     ) -> None:
         tree = self._plan_tree(header.proposal.chain, route)
         send_proposal(self._context, header, tree, update, self._push)
+        sites = list_log_sites(header.proposal.chain) - {self._context.site}
+        if spare_sites := sites.difference(list_destinations(tree)):
+            self._context.network.multicast(spare_sites, header)
         self._planned_key = self._push = None
         self._context.network.discard_shared_tree()
 

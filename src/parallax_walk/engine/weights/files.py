@@ -17,9 +17,9 @@ from parallax_walk.storage.layout import get_blob_name, parse_blob_name
 from parallax_walk.storage.store import MissingBlobError
 
 # Weights that are at hand are written as a snapshot after this many diffs.
-MAX_APPLIED_DIFF_COUNT = 24
+MAX_DIFF_CHAIN_LENGTH = 24
 # No more committed diffs are appended to one snapshot, or kept while their snapshot is missing.
-MAX_CHAIN_LENGTH = 2048
+MAX_LOG_LENGTH = 2048
 MAX_QUEUED_DIFF_COUNT = 256
 COLLECTION_INTERVAL_S = 2.0
 WRITE_RETRY_INTERVAL_S = 2.0
@@ -191,7 +191,7 @@ class WeightFiles:
             nonlocal index
             index = 0
             entry = decode_and_verify(blobs[0], None, lineage[0])
-            if len(blobs) > MAX_APPLIED_DIFF_COUNT + 1:
+            if len(blobs) > MAX_DIFF_CHAIN_LENGTH + 1:
                 # Summing is faster, but does not tell which file is damaged.
                 with suppress(CorruptDataError):
                     result = apply_encoded_updates(entry.weights, blobs[1:])
@@ -262,7 +262,7 @@ class WeightFiles:
             *unreadable[:MAX_UNREADABLE_COUNT],
             *(base for _, base in self._duplicates.values()),
         }:
-            max_count = math.inf if item in rooted else len(needed) + MAX_CHAIN_LENGTH
+            max_count = math.inf if item in rooted else len(needed) + MAX_LOG_LENGTH
             while item is not None and item not in needed and len(needed) < max_count:
                 needed.add(item)
                 item = self._bases.get(item)
@@ -374,7 +374,7 @@ class WeightFiles:
             or base_hash is None
             or base_hash not in self._verified
             or weights_hash in self._bases
-            or len(self.get_lineage(base_hash)) > MAX_APPLIED_DIFF_COUNT
+            or len(self.get_lineage(base_hash)) > MAX_DIFF_CHAIN_LENGTH
         ):
             base_hash = diff = None
         self._pins_of_write = (weights_hash, base_hash)

@@ -3,7 +3,7 @@
 import math
 
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.log.recipients import has_log
+from parallax_walk.engine.log.recipients import get_spare_timeout_s, has_log, is_spare_acceptor
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.weights.cache import CachedWeights, WeightCache
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
@@ -44,7 +44,7 @@ class Follower:
         self._distance = 0
         # The newest records whose route was examined, and whose weights the trainer was given.
         self._examined_hash = self._preloaded_hash = b""
-        self._defers_versions_until = -math.inf
+        self._defers_versions_until = self._spare_until = -math.inf
 
     @property
     def defers_versions(self) -> bool:
@@ -61,8 +61,13 @@ class Follower:
 
     def observe_proposal(self, message: Propose, latest: Chain) -> None:
         context, chain = self._context, message.proposal.chain
-        is_new = chain.uncommitted_count and chain.tail.hash == latest.tail.hash
-        if is_new and not message.is_repeat and not has_log(context, chain):
+        if message.is_repeat or not chain.uncommitted_count or has_log(context, chain):
+            return
+        is_spare = is_spare_acceptor(context, chain, context.site)
+        self._spare_until = (
+            context.get_time() + get_spare_timeout_s(chain) if is_spare else -math.inf
+        )
+        if chain.tail.hash == latest.tail.hash:
             state = decode_walk_state(chain.entries[-1].walk_state)
             if context.site in state.route:
                 self._upcoming_hash = chain.tail.hash
@@ -72,7 +77,10 @@ class Follower:
     def follow_chain(self, chain: Chain, is_caught_up: bool) -> None:
         tail, site = chain.tail, self._context.site
         self._fetcher.observe_versions(tail.staged.weights_hash, tail.published.weights_hash)
-        self._cache.is_acceptor = is_acceptor = site in dict(chain.get_voters())
+        is_acceptor = site in dict(chain.get_voters())
+        self._cache.is_acceptor = is_acceptor = (
+            is_acceptor and self._context.get_time() >= self._spare_until
+        )
         if has_log(self._context, chain):
             return
         if tail.hash not in (self._examined_hash, self._upcoming_hash):

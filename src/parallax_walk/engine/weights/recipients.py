@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.recipients import list_recipient_sites
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, LEDGER_PRIORITY, TOKEN_PRIORITY
 from parallax_walk.protocol.chain import Chain
 
@@ -25,7 +26,7 @@ def get_priority(distance: int) -> int:
 
 def list_recipients(context: Context, chain: Chain, route: Sequence[int]) -> dict[int, int]:
     """Return the priority of each site that gets the proposal for `chain` or its child."""
-    priorities = dict.fromkeys(sorted(dict(chain.get_voters())), ACCEPTOR_PRIORITY)
+    priorities = dict.fromkeys(sorted(list_recipient_sites(context, chain)), ACCEPTOR_PRIORITY)
     for distance, site in enumerate(route):
         if distance <= _get_lead_count(context, chain, site):
             priority = get_priority(distance)

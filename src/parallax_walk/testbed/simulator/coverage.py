@@ -5,7 +5,6 @@ from typing import Any
 
 from parallax_walk.config.model import LookaheadDepth
 from parallax_walk.protocol.records import Kind
-from parallax_walk.protocol.saves import get_diff_hash
 from parallax_walk.testbed.simulator.simulation import Simulation
 
 
@@ -26,6 +25,7 @@ class Coverage:
         context, chain = engine.context, engine.replica.latest.chain
         if chain.tail.kind is Kind.UPDATE:
             self.lookahead_depths.add(context.manifest.training.lookahead_depth)
+            depth = context.manifest.training.get_lookahead_depth(chain.tail.update_count)
             diff_ms = 1000 * chain.tail.diff_size / context.network.get_path_rate(site)
-            if get_diff_hash(chain.tail) and diff_ms > chain.tail.typical_interval_ms > 0:
+            if depth and diff_ms > chain.tail.typical_visit_ms / (depth + 1):
                 self.has_slow_link_update = True
