@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from parallax_walk.engine import messages
 from parallax_walk.engine.consensus.writer import MAX_UNWRITTEN_ROW_COUNT
+from parallax_walk.engine.log.messages import DiffRequest, GapRequest
 from parallax_walk.engine.reservations.messages import ProvisionalGuarantee, TableRequest
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
 from parallax_walk.overlay.router import Envelope
@@ -23,6 +24,7 @@ from parallax_walk.protocol.messages import (
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.protocol.reservations import Guarantee
 from parallax_walk.status import PauseCause
+from parallax_walk.testbed.simulator.authority import SimulatedAuthority
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.liveness import check_liveness
 from parallax_walk.testbed.simulator.schedule import draw_schedule
@@ -89,7 +91,23 @@ class FuzzedNetwork:
         engine.context.network.send(peer, messages.AncestryRequest(1))
         engine.context.network.send(peer, ProvisionalGuarantee(Guarantee(True, 8.0, 1e-7)))
         engine.context.network.send(peer, TableRequest(0, 0, [0], None, frozenset()))
+        engine.context.network.send(peer, messages.FleetRequest(1))
         simulation.loop.run_for(5)
+        self._capture_lookahead_frames()
+
+    def _capture_lookahead_frames(self):
+        simulation = self.simulation
+        SimulatedAuthority(simulation).set_lookahead_depth(3)
+        simulation.loop.run_for(4)
+        site, peer = (voter.site for voter in simulation.checker.chosen[-1].child_acceptors[:2])
+        network = simulation.hosts[site].engine.context.network
+        record = next(item for item in reversed(simulation.checker.chosen) if item.visit)
+        network.send(peer, DiffRequest(record.visit.diff_hash, record.weights_hash))
+        network.send(peer, DiffRequest(b"unknown", b"unknown"))
+        network.send(peer, messages.WeightsRequest(1, [b"unknown"], [], 1))
+        network.send(peer, messages.Resign([b"unknown"]))
+        network.send(peer, GapRequest(record.slot, record.slot + 1))
+        simulation.loop.run_for(1)
 
     def choose_frame(self, message_type):
         return self.random.choice(self.frames[message_type][-20:])

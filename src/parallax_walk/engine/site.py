@@ -297,6 +297,7 @@ class SiteEngine:
             or self._start_weights.is_busy
             or self.diff_log.is_following
             or self.diff_pool.is_busy
+            or self._receiver.is_behind
             or self.reads.is_busy
             or self.context.suspensions.is_measuring
         )
@@ -314,7 +315,8 @@ class SiteEngine:
             and not self.context.visit_backoff.is_excluded_for_fault
         )
         has_recent_save = self._update_save_age_s() < MAX_EXCLUSION_S
-        is_saving = has_recent_save and has_slow_disk and is_ready and self._should_defer_turn()
+        is_deferring = self._receiver.is_behind or (has_slow_disk and self._should_defer_turn())
+        is_saving = has_recent_save and is_ready and is_deferring
         self._link_state.advertise(
             is_trainable=is_ready and not is_saving,
             is_saving=is_saving,

@@ -1,8 +1,10 @@
 """Which sites are owed the token, judged from their machines and not from their advertisements."""
 
+import math
 from collections.abc import Mapping
 
 from parallax_walk.protocol.records import Entry
+from parallax_walk.protocol.saves import get_diff_hash
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.world import World
@@ -20,9 +22,10 @@ class Eligibility:
     def __init__(self, simulation: World, hosts: Mapping[int, SimulatedHost]) -> None:
         self._simulation = simulation
         self._hosts = hosts
-        # By site, and by whether its disk was slow.
+        # By site, and by whether its disk was slow or lacked a received diff.
         self._withheld_since: dict[tuple[int, bool], float] = {}
         self._penalized_sites: set[int] = set()
+        self._diff_missed_at: dict[int, float] = {}
 
     def has_penalty(self, site: int) -> bool:
         """Return whether the newest record entitles the walk to leave `site` out."""
@@ -36,12 +39,12 @@ class Eligibility:
             key: self._withheld_since.get(key, now)
             for site in view.durable - view.trainable
             if self._is_withheld(site)
-            for key in [(site, now - self._hosts[site].disk_slow_until <= SLOW_DISK_MEMORY_S)]
+            for key in [(site, self._is_saving(site))]
         }
         withheld = (
             site
-            for (site, is_disk_slow), since in self._withheld_since.items()
-            if now - since > REACTION_S + SLOW_DISK_EXCLUSION_S * is_disk_slow
+            for (site, is_saving), since in self._withheld_since.items()
+            if now - since > REACTION_S + SLOW_DISK_EXCLUSION_S * is_saving
         )
         return view.trainable.union(withheld) - self._penalized_sites
 
@@ -54,6 +57,18 @@ class Eligibility:
             if remaining_ms > 0 and self._hosts[holder.site].boot_id == holder.boot_id:
                 sites.add(holder.site)
         return sites
+
+    def _is_saving(self, site: int) -> bool:
+        host, now = self._hosts[site], self._simulation.loop.now
+        for save in host.engine.replica.state.pending_saves.values():
+            prefix, has_diff = (
+                save.entry.record.weights_hash.hex(),
+                get_diff_hash(save.entry.record),
+            )
+            if has_diff and not any(name.startswith(prefix) for name in host.store.blobs):
+                self._diff_missed_at[site] = now
+        saving_at = max(host.disk_slow_until, self._diff_missed_at.get(site, -math.inf))
+        return now - saving_at <= SLOW_DISK_MEMORY_S
 
     def _is_withheld(self, site: int) -> bool:
         host = self._hosts[site]
