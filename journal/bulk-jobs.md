@@ -18,6 +18,9 @@ whatever exceeded its limit, which can be four. The client retries twice, a seco
 
 Only the last was built. A request waits only behind its own key, so the shares of other keys are decided as before.
 
+On a real node with SmolLM2-135M-Instruct on one thread, the same job lost no prompt, in 456 s. A second key that asked each second lost
+none either, and waited 0.7 s at the median and 3.5 s at most.
+
 ## What waiting costs
 
 Measured with SmolLM2-135M-Instruct on one thread, and one key that offers 12 queries a second for 40 s with a timeout of 10 s. One run each.
