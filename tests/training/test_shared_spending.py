@@ -331,6 +331,21 @@ def test_corrupt_spending_file_stops_releases(tmp_path, notes_directory):
         charge_steps(enrol_site(tmp_path / "second", notes_directory))
 
 
+def test_spending_file_stays_valid_when_a_release_appends_a_field(
+    tmp_path, notes_directory, monkeypatch
+):
+    charge_steps(budget := enrol_site(tmp_path / "first", notes_directory), 3)
+
+    class LaterSpending(spending_file.NotesSpending):
+        later_field: int = 0
+
+    class LaterContents(spending_file._Contents):
+        spending: LaterSpending
+
+    monkeypatch.setattr(spending_file, "_Contents", LaterContents)
+    assert charge_steps(budget) == MAX_STEP_COUNT - 3
+
+
 def test_crash_during_a_write_is_no_restore(tmp_path, notes_directory, monkeypatch):
     write_file = spending_file.write_file
 

@@ -53,10 +53,18 @@ class _Contents(msgspec.Struct):
     spending: NotesSpending
     # The enrolment that wrote the file.
     enrolment_id: str
+
+
+class _Envelope(msgspec.Struct):
+    """The checksum covers the stored text without its whitespace, whichever fields that has."""
+
+    spending: msgspec.Raw
+    enrolment_id: str
     checksum: str = ""
 
     def compute_checksum(self) -> str:
-        return compute_hash(msgspec.json.encode((self.spending, self.enrolment_id)))[:8].hex()
+        text = msgspec.json.encode((self.spending, self.enrolment_id))
+        return compute_hash(msgspec.json.format(text, indent=-1))[:8].hex()
 
 
 class SpendingFile:
@@ -195,7 +203,8 @@ def _encode_identity(inode: int, ctime_ns: int) -> bytes:
 
 
 def _write_contents(path: Path, contents: _Contents) -> None:
-    data = msgspec.json.encode(replace(contents, checksum=contents.compute_checksum()))
+    envelope = _Envelope(msgspec.Raw(msgspec.json.encode(contents.spending)), contents.enrolment_id)
+    data = msgspec.json.encode(replace(envelope, checksum=envelope.compute_checksum()))
     write_file(path, msgspec.json.format(data), mode=0o600)
 
 
@@ -205,9 +214,9 @@ def _read_file(path: Path) -> _Contents | None:
     except (FileNotFoundError, NotADirectoryError):
         return None
     with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-        contents = msgspec.json.decode(data, type=_Contents)
-        if contents.checksum == contents.compute_checksum():
-            return contents
+        envelope = msgspec.json.decode(data, type=_Envelope)
+        if envelope.checksum == envelope.compute_checksum():
+            return msgspec.json.decode(data, type=_Contents)
     raise StorageError(
         f"{path} is corrupt; move it away, and start every node that has used these notes, "
         "which rebuilds it"
