@@ -10,6 +10,7 @@ from parallax_walk.adapter.codec import decode_weights, encode_weights
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
 from parallax_walk.engine.checkpoints.cohorts import plan_timing, rank_sources
+from parallax_walk.engine.checkpoints.delivery import DELTA_CHUNK_SIZE
 from parallax_walk.engine.checkpoints.messages import (
     CheckpointRequest,
     DeltaChunk,
@@ -169,16 +170,24 @@ class StartWeights:
         if attempt.is_decoding or not (is_arriving or distance <= due_distance):
             attempt.progress_at = now
         is_acceptor = attempt.source in dict(self._replica.anchor.child_acceptors)
-        timeout_s = STALL_TIMEOUT_S + context.snapshot_size / ENCODED_BYTES_PER_S
         if (
             attempt.source not in context.topology.get_view().reachable
             or not (is_acceptor or is_arriving)
             or (attempt.has_begun and not attempt.target and not is_ancestor(attempt.known, tail))
         ):
             self._attempt = None
-        elif now > attempt.progress_at + timeout_s * 1.5 ** min(self._failure_count, 8):
+        elif (idle_s := now - attempt.progress_at) > STALL_TIMEOUT_S and (
+            idle_s > self._get_timeout_s(attempt.source)
+        ):
             context.log_event(events.FetchTimedOut(source=context.get_site_id(attempt.source)))
             self._fail_attempt(attempt)
+
+    def _get_timeout_s(self, source: int) -> float:
+        """Allow for the encoding, and for one chunk on a slow or congested path."""
+        network, size = self._context.network, self._context.snapshot_size
+        timeout_s = STALL_TIMEOUT_S + size / ENCODED_BYTES_PER_S
+        timeout_s += network.estimate_transfer_s(source, min(size, DELTA_CHUNK_SIZE))
+        return timeout_s * 1.5 ** min(self._failure_count, 8)
 
     def _fail_attempt(self, attempt: _Attempt) -> None:
         self._attempt = None
