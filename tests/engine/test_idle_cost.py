@@ -1,7 +1,8 @@
-"""What a site does in each second in which the walk advances without it."""
+"""The traffic that a site has whether or not it trains."""
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.gossip import UNCHANGED_INTERVAL_S
+from parallax_walk.overlay.router import LEDGER_PRIORITY
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -24,3 +25,25 @@ def test_witness_rounds_replace_the_routine_status_messages():
     for site in idle_sites:
         witnessed = simulation.hosts[site].engine.replica.state.witnessed
         assert witnessed.slot >= simulation.checker.chosen[-1].slot - 3
+
+
+def test_ledger_replies_do_not_pile_up_behind_weights_on_a_slow_link():
+    walk = WalkSettings()
+    simulation = ScriptedSimulation(5, link_mbit_s=100, uplinks={4: 0.1}, walk=walk)
+    simulation.loop.run_for(3)
+    send_frame, queued_frames = simulation.links.send_frame, []
+
+    def hold_reply(site, neighbor, frame, priority):
+        if (neighbor, priority) == (4, LEDGER_PRIORITY):
+            queued_frames.append(frame)
+        else:
+            send_frame(site, neighbor, frame, priority)
+
+    simulation.stop_sites(simulation.sites)
+    # A row that no site has keeps the requests coming.
+    for machine in simulation.machines:
+        machine.disk.delete_rows([2])
+    simulation.links.send_frame = hold_reply
+    simulation.start_sites(simulation.sites)
+    simulation.loop.run_for(40)
+    assert len(queued_frames) == 1

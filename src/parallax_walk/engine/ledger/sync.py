@@ -43,6 +43,8 @@ MAX_GAP_COUNT = 64
 MAX_URGENT_ROW_COUNT = 64
 # An estimate of the encoded size of a row with its certificate, in bytes.
 ROW_SIZE = 1000
+# A reply counts as lost after the time in which the site's links carry this many bytes.
+MAX_QUEUED_SIZE = 4 * MAX_ROW_COUNT * ROW_SIZE
 # A slot that is missing for this long is also requested from a site that is not a neighbor.
 NEIGHBOR_TIMEOUT_S = 8.0
 # After this long without progress, `ledger_end` passes the slots that are still missing.
@@ -74,6 +76,8 @@ class LedgerSync:
         self._oldest_gap = (0, context.get_time())
         # The time of the first request since the last reply.
         self._unanswered_since = math.inf
+        # One for each missing reply. An urgent reply overtakes those that are still queued.
+        self._reply_deadlines: list[float] = []
         self._requested_at = self._witnessed_at = -math.inf
         replica.add_commit_listener(self._record_round)
         self._record_progress()
@@ -179,13 +183,17 @@ class LedgerSync:
 
     def _ask_next_source(self) -> None:
         if self._gaps and self._sources and not self._is_reply_in_transit():
-            self._requested_at = now = self._context.get_time()
+            context, now = self._context, self._context.get_time()
             self._unanswered_since = min(self._unanswered_since, now)
-            request = LedgerRequest(
-                [(gap.start, gap.stop) for gap in self._gaps],
-                self._replica.anchor,
-                is_urgent=now - self._unanswered_since > NEIGHBOR_TIMEOUT_S,
-            )
+            is_urgent = now - self._unanswered_since > NEIGHBOR_TIMEOUT_S
+            self._reply_deadlines = [item for item in self._reply_deadlines if item > now]
+            if self._reply_deadlines and not is_urgent:
+                return
+            rate = context.network.get_path_rate(context.site)
+            self._reply_deadlines.append(now + MAX_QUEUED_SIZE / rate)
+            self._requested_at = now
+            gaps = [(gap.start, gap.stop) for gap in self._gaps]
+            request = LedgerRequest(gaps, self._replica.anchor, is_urgent)
             self._send_message(self._sources.pop(), request, CONTROL_PRIORITY)
 
     def _send_message(self, site: int, message: Message, priority: int) -> None:
@@ -225,6 +233,7 @@ class LedgerSync:
 
     def _receive_rows(self, origin: int, message: LedgerRows) -> None:
         self._unanswered_since = math.inf
+        del self._reply_deadlines[-1:]
         rows = self._select_expected(message.rows)
         if self._is_replacing:
             self._replace_rows(origin, list(filter(self._is_intact, rows)))
