@@ -11,7 +11,8 @@ from parallax_walk.engine import timeouts
 # A heartbeat that is this late causes a regeneration.
 MAX_ROUND_TRIP_S = timeouts.MIN_SILENCE_TIMEOUT_S
 # Paths avoid a link for this long after a longer round trip, because an unused link shows none.
-AVOIDANCE_S = 120.0
+# The time doubles, up to the limit, whenever the link is congested again soon after it.
+AVOIDANCE_S, MAX_AVOIDANCE_S = 120.0, 960.0
 # After this long without a timely round trip, even a backup link is the better path.
 MIN_SATURATION_S = 30.0
 # An echo's hold time counts this many times, so that a slower clock adds nothing to a round trip.
@@ -25,6 +26,7 @@ class CongestionMonitor:
         # The neighbors with a round trip that was too long since the last poll.
         self._unrecorded_neighbors: set[int] = set()
         self._late_at: dict[int, float] = {}
+        self._avoidances_s: dict[int, float] = {}
         # By neighbor, since when every round trip has been too long, and when that last was so
         # for MIN_SATURATION_S.
         self._late_since: dict[int, float] = {}
@@ -61,10 +63,15 @@ class CongestionMonitor:
 
     def update_links(self, neighbors: list[int], now: float) -> tuple[int, ...]:
         """Return those of the live `neighbors` that paths should avoid."""
-        late_at = self._late_at
-        late_at |= dict.fromkeys(self._unrecorded_neighbors, now)
+        late_at, avoidances_s = self._late_at, self._avoidances_s
+        for site in self._unrecorded_neighbors:
+            avoidance_s = avoidances_s.get(site, AVOIDANCE_S)
+            used_s = now - late_at.get(site, -math.inf) - avoidance_s
+            if used_s >= 0:
+                avoidance_s = 2 * avoidance_s if used_s < AVOIDANCE_S else AVOIDANCE_S
+            late_at[site], avoidances_s[site] = now, min(avoidance_s, MAX_AVOIDANCE_S)
         self._unrecorded_neighbors.clear()
-        congested = [site for site in neighbors if now - late_at.get(site, -math.inf) < AVOIDANCE_S]
+        congested = [s for s in neighbors if s in late_at and now - late_at[s] < avoidances_s[s]]
         drained = [site for site in neighbors if site not in self._late_since]
         if drained and congested == neighbors:
             # If all links were avoided alike, the token could take the longest queue.
