@@ -5,6 +5,7 @@ import shutil
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
@@ -32,6 +33,14 @@ def create_config(machine, has_copy=True):
 def run_node(machine, has_copy=True):
     paths = list_last_run_paths(create_config(machine, has_copy), b"genesis")
     return run_once(machine / "state", *paths)
+
+
+def test_state_directory_gets_no_copy(machine):
+    config = create_config(machine, has_copy=False)
+    copies = (f"{config.state_directory}/budget.db",)
+    config = replace(config, notes=replace(config.notes, privacy_budget_copies=copies))
+    os.makedirs(config.state_directory, exist_ok=True)
+    assert len(list_last_run_paths(config, b"genesis")) == 2
 
 
 def test_image_of_the_last_run_is_detected_by_the_copy(machine, tmp_path):
