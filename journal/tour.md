@@ -41,10 +41,12 @@ Runs of 1.1 take 36 ms a handoff at 600 sites, which limits the token to 28 turn
 
 The first rule made runs as long as the depth allowed: the depth divided by the number of regions, up to 32. The argument was that concurrent visits start from like
 weights, so their order cannot matter. A learning experiment contradicted its spirit: with runs of 25 from step 0, at depths 16 to 75, a labelling task with skew by
-region stayed at 17 to 24% accuracy, against 93% with runs of 1 (pythia-14m, 600 sites, one seed). Runs are now the shortest with which handoffs take 70% of the
+region stayed at 17 to 24% accuracy, against 93% with runs of 1 (pythia-14m, 600 sites, one seed). Runs are now the shortest with which the links' delays take a quarter of the
 time between updates, and the first rule is only their upper limit. No holder sees the previous diff under lookahead, so `adaptive` assumes that regions differ.
 
-The first round is drawn before any visit has been timed. It has the shortest runs, so a benchmark at a fixed depth is limited by handoffs until round 2.
+That share was first 70%, and the first round, which is drawn before any visit has been timed, had the shortest runs. On 600 real nodes that kept 32 vCPUs 85% busy, with 10 s visits at depth 320,
+the token then was the limit: a slot took 98 ms, 58 of them on its path, and only 115 sites computed (measured at 6f0191f2). The model has 29 to 36 ms for such runs, and leaves out the CPU time at each relay.
+Runs of 3 and 6 from step 0 cost the labelling task little, so the first round may now have runs of 6. The gain of this change on real nodes was not measured by itself.
 
 ### Per-site data stay in the token
 

@@ -118,6 +118,7 @@ def test_site_that_cannot_send_weights_costs_at_most_two_regenerations(role, loo
             site
         }
         assert regenerations == []
+        assert simulation.hosts[site].engine.context.event_counts["visit_failed"] == 1
     else:
         assert simulation.event_counts["regenerated"] == 2
         assert simulation.list_excluded_sites() == [site]

@@ -6,6 +6,7 @@ from statistics import fmean, median
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.protocol.records import Kind
 from parallax_walk.testbed.simulator.schedule import SimulatedFault
 from tests.simulator.scripted import ScriptedSimulation
@@ -13,8 +14,9 @@ from tests.simulator.scripted import ScriptedSimulation
 VISIT_S = 0.4
 
 
-def create_simulation(site_count, depth, slowdown=1.0, seed=0, **options):
+def create_simulation(site_count, depth, slowdown=1.0, seed=0, is_private=False, **options):
     """Site 0 has `slowdown` from the end of the start-up on."""
+    options["privacy"] = PrivacySettings(enabled=is_private)
     simulation = ScriptedSimulation(
         site_count, seed, lookahead_depth=depth, walk=WalkSettings(), **options
     )
@@ -38,7 +40,7 @@ def get_age(record):
 
 @pytest.mark.parametrize("depth", [1, 4, 12])
 def test_like_sites_never_pass_and_their_mean_age_is_the_depth(depth):
-    simulation = create_simulation(24, depth)
+    simulation = create_simulation(24, depth, is_private=depth == 4)
     simulation.loop.run_for(3)
     records = collect_records(simulation, 6)
     updates = [record for record in records if record.visit]
@@ -65,9 +67,10 @@ def test_very_slow_or_hung_site_leaves_the_others_their_rate(slowdown):
     for item in (1.0, slowdown):
         simulation = create_simulation(16, 4, item)
         simulation.machines[0].is_trainer_hung = item == 1000
-        simulation.loop.run_for(8)
-        records = collect_records(simulation, 30)
-        rates.append(len(list_authors(records, Kind.UPDATE)))
+        duration_s = 6 if item == 1 else 18
+        simulation.loop.run_for(1 if item == 1 else 8)
+        records = collect_records(simulation, duration_s)
+        rates.append(len(list_authors(records, Kind.UPDATE)) / duration_s)
     assert rates[1] >= 0.95 * rates[0]
     assert set(list_authors(records, Kind.PASS)) == {0}
     assert (0 in list_authors(records, Kind.UPDATE)) == (slowdown == 30)
@@ -92,7 +95,9 @@ def test_hung_sites_do_not_fill_the_ledger_with_passes():
 
 
 def test_adding_a_site_drops_no_visit():
-    simulation = create_simulation(12, 8, faults=(SimulatedFault(0.0, "add_site", "random", None),))
+    simulation = create_simulation(
+        12, 8, is_private=True, faults=(SimulatedFault(0.0, "add_site", "random", None),)
+    )
     simulation.wait_for_saves(20)
     assert simulation.authority.add_site()
     assert 11 in list_authors(collect_records(simulation, 8), Kind.UPDATE)
@@ -108,3 +113,16 @@ def test_slowdown_of_all_sites_does_not_multiply_the_running_visits(slowdown):
     assert len(list_authors(records, Kind.PASS)) <= 3 * (depth + 1)
     assert fmean(get_age(record) for record in records if record.visit) <= 3 * depth
     assert simulation.event_counts["early_visit_dropped"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="paths ignore measured throughput")
+def test_relay_with_undeclared_slow_links_leaves_the_others_their_rate():
+    options = {"link_offsets": (1, 2, 5), "link_mbit_s": 100, "parameter_count": 20_000}
+    simulation = create_simulation(20, 4, **options)
+    simulation.loop.run_for(4)
+    healthy_count = len(list_authors(collect_records(simulation, 10), Kind.UPDATE))
+    site = simulation.list_others(simulation.list_acceptors())[2]
+    for endpoint in simulation.links.endpoints[site].values():
+        endpoint.bytes_per_s = endpoint.peer.bytes_per_s = 3000
+    simulation.loop.run_for(10)
+    assert len(list_authors(collect_records(simulation, 10), Kind.UPDATE)) >= 0.9 * healthy_count

@@ -1,9 +1,13 @@
 from dataclasses import replace
 from itertools import groupby, islice, pairwise
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.engine.visits.region_mixing import plan_tour_run_length
 from parallax_walk.walk.bounds import get_max_gap_updates
 from parallax_walk.walk.policies import iterate_holders, repair_walk
 from parallax_walk.walk.state import ROUTE_LENGTH, Tour, WalkState, add_steps, encode_walk_state
@@ -113,3 +117,25 @@ def test_state_of_600_sites_with_unequal_positions_is_below_a_kilobyte():
         state = add_steps(state, site, 500 - int(random.expovariate(1 / 20)))
     levels = bytes(random.choices([0, 1, 2, 6], [80, 8, 10, 2], k=600))
     assert len(encode_walk_state(replace(state, slowdown_levels=levels))) < 1000
+
+
+@pytest.mark.parametrize(
+    ("mixing", "depth", "interval_s", "expected"),
+    [
+        ("adaptive", 75, 0.3, 1.1),
+        ("adaptive", 320, 0.04, 5),
+        ("adaptive", 17, 0.001, 3),
+        ("adaptive", 320, 0.001, 32),
+        ("adaptive", 320, 0, 6),
+        ("alternate", 320, 0.001, 1),
+    ],
+)
+def test_runs_are_as_short_as_the_rate_allows(mixing, depth, interval_s, expected):
+    manifest = SimpleNamespace(
+        walk=WalkSettings(region_mixing=mixing),
+        training=TrainingSettings(),
+        model=SimpleNamespace(parameter_count=1000),
+    )
+    view, parent = create_view([20] * 6), SimpleNamespace(update_count=0)
+    length = plan_tour_run_length(manifest, view, parent, depth, interval_s)
+    assert length == pytest.approx(expected)

@@ -26,7 +26,9 @@ class EarlyVisit:
     # The newest slot seen, and when.
     progress: tuple[int, float]
     ready_at: float = math.inf
+    # The passes so far, and those of them after the visit had ended.
     pass_count: int = 0
+    unstaged_pass_count: int = 0
     has_had_turn: bool = False
     was_proposed: bool = False
     result: EarlyUpdate | ParallaxError | None = None

@@ -30,6 +30,12 @@ from parallax_walk.walk.state import get_data_position
 LIFETIME_DEADLINE_COUNT = 3
 # Time for a trainer to sample and tokenize notes, draw noise and warm up.
 PREPARATION_LEAD_S = 3.0
+# A finished visit that has missed this many turns is reported once.
+REPORTED_PASS_COUNT = 4
+UNSTAGED_MESSAGE = (
+    f"the update has reached no quorum of acceptors in {REPORTED_PASS_COUNT} turns, and is still "
+    "being sent; check that this site's links reach their declared mbit_s and uplink_mbit_s"
+)
 
 
 class Lookahead:
@@ -88,9 +94,13 @@ class Lookahead:
 
     def record_pass(self, record: Record) -> None:
         self.pass_count += 1
-        if self._visit is not None:
-            self._visit.pass_count += 1
-            self._visit.due_step = self._get_due_step(record)
+        if (visit := self._visit) is None:
+            return
+        visit.pass_count += 1
+        visit.due_step = self._get_due_step(record)
+        visit.unstaged_pass_count += visit.result is not None
+        if visit.result is not None and visit.unstaged_pass_count == REPORTED_PASS_COUNT:
+            self._context.log_event(events.VisitFailed(record.slot, UNSTAGED_MESSAGE))
 
     def release_visit(self, record: Record | None = None) -> None:
         """Call this when a turn has taken the result, with the record of its update."""

@@ -27,8 +27,9 @@ from parallax_walk.walk.view import NetworkView
 
 # Longer runs hardly shorten the mean handoff. See journal/tour.md.
 MAX_TOUR_RUN_LENGTH = 32
-# The share of the time between updates that a handoff may take on a tour.
-MAX_HANDOFF_SHARE = 0.7
+# The share of the time between updates that the links' delays may take on a tour. On busy
+# machines, a handoff takes up to three times those delays.
+MAX_HANDOFF_SHARE = 0.25
 
 
 def plan_run_limits(
@@ -56,12 +57,12 @@ def plan_tour_run_length(
     if mixing == "alternate":
         return 1.0
     run_length = MAX_RUN_LENGTH if mixing == "local" else get_skewed_run_length(factor)
-    if not interval_s:
-        return run_length
-    inner_s, outer_s = estimate_link_delays_s(view)
-    free_s = max(MAX_HANDOFF_SHARE * interval_s - inner_s, 1e-6)
     # The visits that run at once still cover every region.
     max_length = min((depth + 1) / len(set(view.regions)), MAX_TOUR_RUN_LENGTH)
+    if not interval_s:
+        return max(run_length, min(MAX_RUN_LENGTH, max_length))
+    inner_s, outer_s = estimate_link_delays_s(view)
+    free_s = max(MAX_HANDOFF_SHARE * interval_s - inner_s, 1e-6)
     return max(run_length, min(outer_s / free_s, max_length))
 
 
