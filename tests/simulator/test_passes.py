@@ -7,6 +7,7 @@ import pytest
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.engine.visits import schedule
 from parallax_walk.protocol.records import Kind
 from parallax_walk.testbed.simulator.schedule import SimulatedFault
 from tests.simulator.scripted import ScriptedSimulation
@@ -126,3 +127,12 @@ def test_relay_with_undeclared_slow_links_leaves_the_others_their_rate():
         endpoint.bytes_per_s = endpoint.peer.bytes_per_s = 3000
     simulation.loop.run_for(10)
     assert len(list_authors(collect_records(simulation, 10), Kind.UPDATE)) >= 0.9 * healthy_count
+
+
+def test_new_walk_doubles_its_running_visits_with_each_turnaround(monkeypatch):
+    monkeypatch.setattr(schedule, "MAX_INITIAL_DEPTH", 2)
+    simulation = create_simulation(16, 15)
+    simulation.wait_for_saves(45)
+    updates = [record for record in simulation.checker.chosen if record.visit]
+    assert sum(record.visit.ancestor.step == 0 for record in updates) <= 4
+    assert min(map(get_age, updates[-10:])) >= 12

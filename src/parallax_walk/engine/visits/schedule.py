@@ -16,6 +16,9 @@ from parallax_walk.walk.state import ROUTE_LENGTH, Tour, WalkState, decode_walk_
 from parallax_walk.walk.tour import get_tour, plan_tours
 from parallax_walk.walk.view import NetworkView
 
+# A new walk starts at most this many visits at once, and doubles them with each turnaround.
+MAX_INITIAL_DEPTH = 64
+
 
 class Schedule:
     """A site's *distance* is the number of turns before its own. The holder's is 0."""
@@ -44,9 +47,10 @@ class Schedule:
 
     @property
     def depth(self) -> int:
-        """The manifest's depth, or less for few members. Pacing can lower it even to 0."""
+        """The manifest's depth, or less at first and for few members. Pacing can make it 0."""
         member_count = len(self._context.topology.static_view.members)
-        return self.pace.limit_depth(min(self._max_depth, member_count - 1))
+        ramp_depth = MAX_INITIAL_DEPTH + self.record.update_count
+        return self.pace.limit_depth(min(self._max_depth, member_count - 1, ramp_depth))
 
     @property
     def max_start_age(self) -> int:
