@@ -32,7 +32,9 @@ from parallax_walk.protocol.records import Record
 # can pass whole cohorts at once. It asks this long and this many cohorts before its own is due.
 REQUEST_LEAD_S, REQUEST_LEAD_COHORT_COUNT = 3.0, 2
 REPEAT_INTERVAL_S = 2.0
-STALL_TIMEOUT_S = 1.5
+# A second request adds to an overload, so long visits wait longer for the first. Before the first
+# update, the turnaround is not known.
+STALL_TIMEOUT_S, STALL_TURNAROUND_SHARE, FIRST_TURNAROUND_S = 1.5, 0.5, 10.0
 # An acceptor that has failed this site is asked last for this long.
 SOURCE_PENALTY_S = 60.0
 # The diffs of a tail are summed once this many wait, or when they are complete.
@@ -126,7 +128,7 @@ class StartWeights:
                 return result
             self.release()
         elif attempt is not None:
-            self._check_attempt(attempt, schedule.record, timing, distance)
+            self._check_attempt(attempt, schedule, timing, distance)
         remaining = distance - timing.checkpoint_distance
         remaining -= REQUEST_LEAD_COHORT_COUNT * timing.cohort_size
         if remaining <= 0 or (0 < remaining * schedule.interval_s <= REQUEST_LEAD_S):
@@ -157,10 +159,10 @@ class StartWeights:
             self._base = weights_hash, snapshot
 
     def _check_attempt(
-        self, attempt: _Attempt, tail: Record, timing: Timing, distance: int
+        self, attempt: _Attempt, schedule: Schedule, timing: Timing, distance: int
     ) -> None:
         """End `attempt` if its source is gone, or has been silent although the weights are due."""
-        context, now = self._context, self._context.get_time()
+        context, now, tail = self._context, self._context.get_time(), schedule.record
         due_distance = timing.tail_distance
         if due_distance is None:
             due_distance = max(0, timing.checkpoint_distance - timing.cohort_size)
@@ -177,15 +179,17 @@ class StartWeights:
         ):
             self._attempt = None
         elif (idle_s := now - attempt.progress_at) > STALL_TIMEOUT_S and (
-            idle_s > self._get_timeout_s(attempt.source)
+            idle_s > self._get_timeout_s(attempt.source, schedule)
         ):
             context.log_event(events.FetchTimedOut(source=context.get_site_id(attempt.source)))
             self._fail_attempt(attempt)
 
-    def _get_timeout_s(self, source: int) -> float:
+    def _get_timeout_s(self, source: int, schedule: Schedule) -> float:
         """Allow for the encoding, and for one chunk on a slow or congested path."""
         network, size = self._context.network, self._context.snapshot_size
-        timeout_s = STALL_TIMEOUT_S + size / ENCODED_BYTES_PER_S
+        turnaround_s = schedule.turnaround_s or FIRST_TURNAROUND_S
+        timeout_s = max(STALL_TIMEOUT_S, STALL_TURNAROUND_SHARE * turnaround_s)
+        timeout_s += size / ENCODED_BYTES_PER_S
         timeout_s += network.estimate_transfer_s(source, min(size, DELTA_CHUNK_SIZE))
         return timeout_s * 1.5 ** min(self._failure_count, 8)
 
