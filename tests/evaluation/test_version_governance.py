@@ -15,6 +15,8 @@ from tests.simulator.test_versions import VersionSimulation
 class GovernedSimulation(VersionSimulation):
     def push_manifest(self, manifest):
         self.authority._push_manifest(manifest)
+        # The authority's random site may be stopped.
+        self.install_newest_manifest(0)
         self.loop.run_for(5)
 
     def push_order(self, edit_manifest, version):
