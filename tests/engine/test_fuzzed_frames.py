@@ -90,6 +90,7 @@ class FuzzedNetwork:
         engine.context.network.send(peer, messages.AncestryRequest(1))
         engine.context.network.send(peer, ProvisionalGuarantee(Guarantee(True, 8.0, 1e-7)))
         engine.context.network.send(peer, TableRequest(0, 0, [0], None, frozenset()))
+        engine.context.network.send(peer, messages.FleetRequest(1))
         simulation.loop.run_for(5)
 
     def choose_frame(self, message_type):
