@@ -57,3 +57,6 @@ What made tokens large was repeating the state in every entry of every proposal,
 The state is 440 to 1,020 bytes at 600 sites and 740 to 2,680 at 2,000, by how unequal the positions are, at any depth. Its positions keep their encoding, so states of 0.5.0 open
 unchanged. A holder decodes, plans and encodes it in 0.2 ms at 600 sites and 0.3 ms at 2,000. In a simulation of 600 sites at depth 256, proposals were 3.6 kB each, with their anchor and
 certificate, and 0.6% of all bytes. So the target of a token below 1 kB is missed, and a table would gain a fraction of that 0.6%.
+
+A whole turn costs more than its planning. Under a profiler, at 600 simulated sites in their first round, the holder spent about 9 ms before the token left and 7 ms after, for a target of 1 ms.
+The largest parts before it were a search for paths to a new acceptor, which now follows the token, and encoding the record. After it comes the tree to the acceptors.

@@ -137,5 +137,5 @@ def test_runs_are_as_short_as_the_rate_allows(mixing, depth, interval_s, expecte
         model=SimpleNamespace(parameter_count=1000),
     )
     view, parent = create_view([20] * 6), SimpleNamespace(update_count=0)
-    length = plan_tour_run_length(manifest, view, parent, depth, interval_s)
+    length = plan_tour_run_length(manifest, TourOrders(view), parent, depth, interval_s)
     assert length == pytest.approx(expected)

@@ -6,7 +6,7 @@ time. journal/tour.md has the alternatives.
 
 import dataclasses
 from collections.abc import Iterator
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from random import Random
 from statistics import fmean
 
@@ -29,6 +29,16 @@ class TourOrders:
     def __init__(self, static_view: NetworkView) -> None:
         self.static_view = static_view
         self._indexes: dict[Tour, dict[int, int]] = {}
+
+    @cached_property
+    def link_delays_s(self) -> tuple[float, float]:
+        """The mean delay of a link within a region, and of one between two regions."""
+        view = self.static_view
+        delays: tuple[list[float], list[float]] = [], []
+        for site in range(0, len(view.edges), max(1, len(view.edges) // DELAY_SAMPLE_SIZE)):
+            for neighbor, delay_s, _ in view.edges[site]:
+                delays[view.regions[site] != view.regions[neighbor]].append(delay_s)
+        return fmean(delays[0] or [0]), fmean(delays[1] or [0])
 
     def get_indexes(self, tour: Tour) -> dict[int, int]:
         """Return the index of each member on `tour`, in that order."""
@@ -68,15 +78,6 @@ def plan_tours(
         or not 1 / MAX_RUN_LENGTH_RATIO < run_length / tour.run_length < MAX_RUN_LENGTH_RATIO
     )
     return (tour, successor) if is_due else (tour,)
-
-
-def estimate_link_delays_s(view: NetworkView) -> tuple[float, float]:
-    """Return the mean delay of a link within a region, and of one between two regions."""
-    delays: tuple[list[float], list[float]] = [], []
-    for site in range(0, len(view.edges), max(1, len(view.edges) // DELAY_SAMPLE_SIZE)):
-        for neighbor, delay_s, _ in view.edges[site]:
-            delays[view.regions[site] != view.regions[neighbor]].append(delay_s)
-    return fmean(delays[0] or [0]), fmean(delays[1] or [0])
 
 
 def draw_tour(static_view: NetworkView, tour: Tour) -> tuple[int, ...]:

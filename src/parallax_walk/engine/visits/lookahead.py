@@ -242,7 +242,9 @@ class Lookahead:
         elif is_expired or tail.step > visit.due_step:
             cause, self._started_at_step = "the token did not arrive", tail.step
         else:
-            self._stage_result(visit)
+            # A holder sends the token first, and then any copy that a new acceptor lacks.
+            if not is_holder or visit.ready_at == math.inf:
+                self._stage_result(visit)
             return
         self._set_visit(None)
         context.log_event(events.EarlyVisitDropped(step=visit.ancestor.step, cause=cause))

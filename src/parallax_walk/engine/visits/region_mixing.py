@@ -22,7 +22,7 @@ from parallax_walk.walk.region_skew import (
 )
 from parallax_walk.walk.state import WalkState
 from parallax_walk.walk.sweep import estimate_link_cost_s
-from parallax_walk.walk.tour import estimate_link_delays_s
+from parallax_walk.walk.tour import TourOrders
 from parallax_walk.walk.view import NetworkView
 
 # Longer runs hardly shorten the mean handoff. See journal/tour.md.
@@ -46,7 +46,7 @@ def plan_run_limits(
 
 
 def plan_tour_run_length(
-    manifest: Manifest, view: NetworkView, parent: Record, depth: int, interval_s: float
+    manifest: Manifest, orders: TourOrders, parent: Record, depth: int, interval_s: float
 ) -> float:
     """Return the run length for differing regions, or the shortest with which the token keeps up.
 
@@ -58,10 +58,10 @@ def plan_tour_run_length(
         return 1.0
     run_length = MAX_RUN_LENGTH if mixing == "local" else get_skewed_run_length(factor)
     # The visits that run at once still cover every region.
-    max_length = min((depth + 1) / len(set(view.regions)), MAX_TOUR_RUN_LENGTH)
+    max_length = min((depth + 1) / len(set(orders.static_view.regions)), MAX_TOUR_RUN_LENGTH)
     if not interval_s:
         return max(run_length, min(MAX_RUN_LENGTH, max_length))
-    inner_s, outer_s = estimate_link_delays_s(view)
+    inner_s, outer_s = orders.link_delays_s
     free_s = max(MAX_HANDOFF_SHARE * interval_s - inner_s, 1e-6)
     return max(run_length, min(outer_s / free_s, max_length))
 

@@ -115,9 +115,7 @@ class Schedule:
         tours: tuple[Tour, ...] = ()
         if self.has_lookahead:
             orders, interval_s = context.tour_orders, self.interval_s
-            length = plan_tour_run_length(
-                manifest, orders.static_view, parent, self.depth, interval_s
-            )
+            length = plan_tour_run_length(manifest, orders, parent, self.depth, interval_s)
             # Each step of the baseline policies is drawn anew from the one seed.
             if policy == "sweep" or not (tours := walk.tours):
                 tours = plan_tours(walk, len(manifest.sites), length, 2 * self.depth, parent.hash)
