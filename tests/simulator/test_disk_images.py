@@ -63,9 +63,9 @@ def test_as_many_rollbacks_as_the_limit_lose_saves_unless_they_are_guarded(site_
     roll_back_shared_members(site_count, limit, GUARDED).expect_pause()
 
 
-def test_one_reachable_disk_that_has_the_saves_outweighs_images_of_all_others():
-    # Its certificate can expose four images. Of 12 members, the rest are no replacement quorum.
-    simulation = ScriptedSimulation(16)
+@pytest.mark.parametrize("site_count", [12, 16])
+def test_one_reachable_disk_that_has_the_saves_outweighs_images_of_all_others(site_count):
+    simulation = ScriptedSimulation(site_count)
     images = simulation.create_backups()
     simulation.wait_for_saves(8)
     intact = next(reversed(simulation.checker.saved.values())).next_holder.site
@@ -73,7 +73,11 @@ def test_one_reachable_disk_that_has_the_saves_outweighs_images_of_all_others():
     simulation.restore_sites(simulation.list_others([intact]), images, UNGUARDED)
     simulation.machines[intact].disk_slowdown = 30
     simulation.start_sites(simulation.sites)
-    simulation.expect_resumption()
+    # Its certificate can expose four images. Of 12 members, the rest are no replacement quorum.
+    if site_count == 12:
+        simulation.expect_no_loss()
+    else:
+        simulation.expect_resumption()
 
 
 def restore_every_disk(guarded_count):

@@ -80,8 +80,9 @@ async def remove_site(cluster: CheckedCluster, random: Random, fault: Fault) -> 
 
 async def renew_certificates(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
     async with cluster.operator_lock:
-        await cluster.sign_change("renew", "--all")
-        for site_id in cluster.members:
+        await cluster.apply_change("renew", "--all")
+        # The others take their certificates from the manifest.
+        for site_id in random.sample(cluster.members, len(cluster.members) // 2):
             cluster.install_files(site_id, "site.crt")
 
 
