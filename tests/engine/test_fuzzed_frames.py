@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.engine import messages
+from parallax_walk.engine.checkpoints.messages import StartNotice
 from parallax_walk.engine.consensus.writer import MAX_UNWRITTEN_ROW_COUNT
 from parallax_walk.engine.log.messages import DiffRequest, GapRequest
 from parallax_walk.engine.reservations.messages import ProvisionalGuarantee, TableRequest
@@ -20,6 +21,7 @@ from parallax_walk.protocol.messages import (
     ForkProof,
     Message,
     ReplacementPhase,
+    Witnessed,
 )
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.protocol.reservations import Guarantee
@@ -34,6 +36,8 @@ SITE_COUNT = 8
 INTEGERS = (-(2**63), -1, 0, 1, SITE_COUNT, 1000, 2**31, 2**63 - 1, 2**64 - 1)
 FLOATS = (float("nan"), float("inf"), -1.0, 0.0)
 MUTATION_COUNT = 40
+# These carry no proof, so a forged one can break a safety property. They have tests of their own.
+TRUSTED_TYPES = (messages.LedgerRows, StartNotice, Witnessed)
 # An array of three: format version 2, then the array of header fields.
 RECORD_PREFIX = b"\x93\x02\xdc"
 
@@ -172,13 +176,29 @@ def test_nonsensical_messages_raise_no_exception_and_the_walk_continues(monkeypa
     simulation = network.simulation
     # The two messages of a tree are listed by their content.
     assert len(network.frames) + 2 >= len(Message.__subclasses__()) - 3
-    # Sites trust the ledger rows of their neighbors, so forged rows have a test of their own.
-    for message_type in [item for item in network.frames if item is not messages.LedgerRows]:
+    for message_type in [item for item in network.frames if item not in TRUSTED_TYPES]:
         for _ in range(MUTATION_COUNT):
             sender, receiver, frame = network.choose_frame(message_type)
             network.deliver_frame(sender, receiver, mutate_message(frame, network.random))
     assert simulation.event_counts["message_rejected"] > 0
     assert check_liveness(simulation, set())
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("message_type", "deceived_check"),
+    [
+        (Witnessed, "witnesses.WitnessChecker.check_quorum"),
+        (StartNotice, "history.check_ancestor"),
+    ],
+)
+def test_forged_claims_do_not_stop_the_walk(monkeypatch, message_type, deceived_check, seed):
+    network = FuzzedNetwork(monkeypatch, seed)
+    monkeypatch.setattr(f"parallax_walk.testbed.simulator.{deceived_check}", lambda *_: ())
+    for _ in range(MUTATION_COUNT):
+        sender, receiver, frame = network.choose_frame(message_type)
+        network.deliver_frame(sender, receiver, mutate_message(frame, network.random))
+    assert check_liveness(network.simulation, set())
 
 
 def test_forged_ledger_rows_do_not_stop_the_walk_or_skip_the_ledger(monkeypatch):
