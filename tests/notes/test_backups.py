@@ -346,3 +346,35 @@ def test_node_resets_no_log_while_a_command_has_the_directory(tmp_path, running_
         assert (tmp_path / "out/notes.sqlite-wal").stat().st_size > 0
     read_training_notes(running_node)
     assert (tmp_path / "out/notes.sqlite-wal").stat().st_size == 0
+
+
+@pytest.mark.parametrize("earlier_command_count", [0, 1])
+def test_removal_with_another_home_directory_holds_after_a_restore(
+    volumes, monkeypatch, earlier_command_count
+):
+    prepare_export(site := volumes[0])
+    backup = shutil.copytree(site, site.with_name("backup"), symlinks=True)
+    with monkeypatch.context() as other_environment:
+        other_environment.setenv("XDG_STATE_HOME", str(volumes[1] / "state"))
+        for _ in range(earlier_command_count):
+            run_data_command("erase", site / "out")
+        run_remove(site, "--patient=eAbC3")
+    shutil.rmtree(site)
+    shutil.copytree(backup, site, symlinks=True)
+    assert read_training_notes(open_site_notes(site, "out")) == ["<kept>"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change a file's owner")
+def test_copy_that_the_owner_of_the_notes_cannot_update_confirms_no_restore(volumes, monkeypatch):
+    site, other_home = volumes[0], volumes[1] / "state"
+    monkeypatch.setenv("XDG_STATE_HOME", str(other_home))
+    prepare_export(site)
+    for path in other_home.rglob("*.*"):
+        os.chown(path, 12345, 12345)
+        os.utime(path)
+    run_data_command("erase", site / "out")
+    backup = shutil.copytree(site, site.with_name("backup"), symlinks=True)
+    shutil.rmtree(site)
+    shutil.copytree(backup, site, symlinks=True)
+    with pytest.raises(ConfigurationError, match="--confirm-restore"):
+        open_site_notes(site, "out")

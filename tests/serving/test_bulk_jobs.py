@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 from openai import OpenAI
 from typer.testing import CliRunner
+from urllib3.exceptions import ProtocolError
 
 from parallax_walk.cli.app import app
 from parallax_walk.errors import ConfigurationError, WorkerError
@@ -16,8 +17,9 @@ from parallax_walk.serving.admission import AdmissionControl
 from parallax_walk.serving.bulk_jobs import Prompt, read_prompts
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.responses import ApiError
+from parallax_walk.serving.transport import Transport
 from parallax_walk.serving.waiting_requests import WaitingRequests
-from tests.serving.fakes import API_KEYS, create_weights, wait_until
+from tests.serving.fakes import API_KEYS, FakeBackend, create_weights, wait_until
 
 ANALYST = {"Authorization": "Bearer analyst-key"}
 
@@ -170,6 +172,31 @@ def test_invalid_row_is_reported_and_an_outage_is_retried(start_server, tmp_path
         "the prompt exceeds the context length",
         "10:b",
     ]
+
+
+@pytest.mark.parametrize("obstacle", ["version", "limit"])
+def test_job_waits_for_a_site_that_is_down_if_the_other_cannot_answer(
+    start_server, tmp_path, monkeypatch, obstacle
+):
+    monkeypatch.setattr(bulk_jobs, "RETRY_INTERVAL_S", 0)
+    server = start_server()
+    other_server = (
+        start_server(FakeBackend([20]))
+        if obstacle == "version"
+        else start_server(max_completion_tokens=8)
+    )
+    send_request, failures = Transport.send_request, [ProtocolError("connection reset")] * 3
+
+    def send_after_outage(transport, url, body=None, *arguments, **options):
+        if url.startswith(f"{server.url}/") and b'"b"' in (body or b"") and failures:
+            raise failures.pop()
+        return send_request(transport, url, body, *arguments, **options)
+
+    monkeypatch.setattr(Transport, "send_request", send_after_outage)
+    (tmp_path / "in.txt").write_text("a\nb\n")
+    result = run_job(server, tmp_path, "--url", other_server.url, "--max-tokens", "16")
+    assert [row.get("text") for row in read_rows(tmp_path)] == ["10:a", "10:b"]
+    assert (result.exit_code, failures) == (0, [])
 
 
 @pytest.mark.parametrize(

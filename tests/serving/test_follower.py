@@ -179,3 +179,19 @@ def test_command_outlasts_an_outage_and_ends_without_a_key(start_server, tmp_pat
             assert "API key" in json.loads(process.stdout.readline())["error"]
         finally:
             process.kill()
+
+
+def test_version_that_is_withdrawn_after_an_interrupted_delivery_is_deleted(start_server, tmp_path):
+    server = start_server(backend := FakeBackend())
+    poll_site(server, tmp_path)
+    publish_versions(backend, 20)
+    poll_site(server, tmp_path)
+    # The state of a follower that was killed after it had moved `latest`.
+    state_path = tmp_path / follower_module.WORK_DIRECTORY_NAME / "state.json"
+    state_path.write_text(state_path.read_text().replace('"last_step":20', '"last_step":10'))
+    record = backend.create_record(40).replace_fields(published=backend.get_version(20))
+    order = VersionOrder(20, backend.weights.pop(20).weights_hash)
+    backend.manifest = replace(backend.manifest, withdrawn_versions=(order,))
+    backend.get_newest_record = lambda: (record, 0.0)
+    poll_site(server, tmp_path)
+    assert (list_steps(tmp_path), (tmp_path / "latest").is_symlink()) == ([], False)

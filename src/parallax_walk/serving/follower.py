@@ -63,6 +63,12 @@ class Follower:
         state.genesis_hash = genesis_hash
         versions = self._client.fetch_versions(state.last_step)
         self._withdrawn_steps.update(versions.withdrawn_steps)
+        # An interrupted delivery may have moved `latest`, and a withdrawn one is never repeated.
+        latest_name = (self._directory / LINK_NAME).resolve().name
+        for step in self._withdrawn_steps:
+            if step > state.last_step and format_adapter_name(step) == latest_name:
+                state.last_step = step
+                self._store_state()
         steps = sorted(item.step for item in versions.data if item.step > state.last_step)
         for step in steps if state.last_step >= 0 else steps[-1:]:
             self._deliver_version(step)

@@ -169,6 +169,10 @@ class Transport:
                     return result
             summary = "; ".join(f"{url}: {error}" for url, error in failures.items())
             if not any(error.status in RETRYABLE_STATUSES for error in failures.values()):
+                # A site that is down may accept later what the others have refused.
+                for error in failures.values():
+                    if error.status is None or error.status >= 500:
+                        raise SiteError(summary, error.status)
                 if any(error.exceeds_site_limit for error in failures.values()):
                     raise ConfigurationError(summary)
                 raise SiteError(summary, failures[url].status)

@@ -64,7 +64,9 @@ def record_key_times(writer: StoreWriter, list_path: Path) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         if not get_key_path(path := directory / _get_copy_name(writer, list_path)).exists():
             write_entries(path, writer, ())
-        writer.write_setting(_DIRECTORY_SETTING, os.fsencode(directory))
+        # A backup can rely on any earlier copy, so each must get the later withdrawals.
+        directories = sorted(map(os.fsencode, _list_copy_directories(writer)))
+        writer.write_setting(_DIRECTORY_SETTING, b"\0".join(directories))
     times = sorted({time for time, _ in _read_key_times(writer, list_path)})
     writer.write_setting(_TIMES_SETTING, msgspec.json.encode(times))
 
@@ -75,15 +77,20 @@ def _get_copy_name(store: NotesDatabase, list_path: Path) -> str:
     return f"{blake3(fingerprint + os.fsencode(list_path.resolve())).hexdigest(16)}.sqlite"
 
 
-def _list_copy_paths(store: NotesDatabase, list_path: Path) -> list[Path]:
-    """The node may have another environment than the last command."""
-    if store.read_format_version() < 2:
-        return []
+def _list_copy_directories(store: NotesDatabase) -> set[Path]:
+    """The node and the commands may each have another environment."""
     directories = set()
     with contextlib.suppress(RuntimeError):
         directories.add(get_copy_directory())
     if recorded := store.read_setting(_DIRECTORY_SETTING):
-        directories.add(Path(os.fsdecode(recorded)))
+        directories.update(map(Path, os.fsdecode(recorded).split("\0")))
+    return directories
+
+
+def _list_copy_paths(store: NotesDatabase, list_path: Path) -> list[Path]:
+    if store.read_format_version() < 2:
+        return []
+    directories = _list_copy_directories(store)
     names = [_get_copy_name(store, path) for path in _find_list_paths(store, list_path)]
     return [directory / name for directory in sorted(directories) for name in names]
 
@@ -98,9 +105,10 @@ def _find_list_paths(store: NotesDatabase, list_path: Path) -> list[Path]:
 def _read_key_times(store: NotesDatabase, list_path: Path) -> list[tuple[int, Path]]:
     """Return the status change time of each key file, with the path of its database."""
     times = []
-    lists = filter(
-        os.path.exists, (*_find_list_paths(store, list_path), *find_copies(store, list_path))
-    )
+    # The owner's removals do not reach another user's copy.
+    owner = (store.directory / DATABASE_NAME).stat().st_uid
+    copies = [path for path in find_copies(store, list_path) if path.stat().st_uid == owner]
+    lists = filter(os.path.exists, (*_find_list_paths(store, list_path), *copies))
     key_paths = {path: get_key_path(path) for path in lists}
     key_paths[store.directory / DATABASE_NAME] = store.directory / KEY_FILE_NAME
     for path, key_path in key_paths.items():
