@@ -32,11 +32,11 @@ def no_tail(monkeypatch):
 class RecordedSimulation(Simulation):
     """Records the chunks that sites receive, and the weights on which they start."""
 
-    def __init__(self, monkeypatch, depth=DEPTH, **settings):
-        scenario = create_scenario(SITE_COUNT, train_ms=800)
+    def __init__(self, monkeypatch, depth=DEPTH, scenario=None, parameter_count=4000, **settings):
+        scenario = scenario or create_scenario(SITE_COUNT, train_ms=800)
         links = tuple(replace(link, mbit_s=100, rtt_ms=4) for link in scenario.links)
         schedule = Schedule(0, replace(scenario, links=links), WalkSettings(**settings))
-        super().__init__(replace(schedule, parameter_count=4000, lookahead_depth=depth))
+        super().__init__(replace(schedule, parameter_count=parameter_count, lookahead_depth=depth))
         self.chunks, self.start_hashes = [], {}
         start_visit = SimulatedTrainer.start_visit
 
@@ -147,6 +147,31 @@ def test_damaged_delta_is_rejected_and_requested_again(monkeypatch, damages_chec
     updates = simulation.run_updates(3 * SITE_COUNT)
     assert simulation.event_counts["weights_rejected"]
     assert len({record.author for record in updates}) == SITE_COUNT
+
+
+def test_site_too_slow_for_a_tail_gets_none_and_trains_also_after_an_election(monkeypatch):
+    scenario, site, events = create_scenario(40, train_ms=400), 21, Counter()
+    sites = list(scenario.sites)
+    sites[site] = replace(sites[site], uplink_mbit_s=0.6)
+    simulation = RecordedSimulation(monkeypatch, 10, replace(scenario, sites=tuple(sites)), 20_000)
+    simulation.run_updates(40)
+    simulation.chunks.clear()
+    simulation.listeners.append(lambda now, origin, event, fields: events.update([(origin, event)]))
+    simulation.run_updates(120)
+    tail_sites = {item for item, chunk in simulation.chunks if not chunk.is_checkpoint}
+    assert site not in tail_sites and tail_sites >= set(range(site))
+    assert events[site, "early_visit_started"] >= 2 and events[site, "saved"] >= 2
+    # The holder stops while the slow site's checkpoint is on its way.
+    start_weights = simulation.hosts[site].engine._start_weights
+    while not start_weights.is_busy:
+        assert simulation.loop.now < 60
+        simulation.loop.run_for(0.01)
+    tails = (host.engine.replica.latest.chain.tail for host in simulation.hosts.values())
+    tail = max(tails, key=lambda record: record.slot)
+    simulation.stop_site(tail.next_holder.site, is_silent=False)
+    record = next(item for item in simulation.run_updates(80) if item.author == site)
+    assert record.epoch > tail.epoch and not events[site, "early_visit_dropped"]
+    assert record.step - record.visit.ancestor.step <= 40
 
 
 def test_published_version_is_the_base_if_the_acceptors_keep_none(monkeypatch, no_tail):

@@ -18,7 +18,7 @@ MIN_COMPUTING_COHORT_COUNT = 3
 MAX_COHORT_SIZE = 64
 # Up to this depth a site also gets the diffs after its checkpoint. That takes the commit and the
 # download out of the age of its update, which raises the rate, and costs more bytes.
-MAX_TAIL_DEPTH = 32
+MAX_TAIL_DEPTH = 16
 TAIL_COHORT_SIZE = 8
 # A site gets a tail only if the diffs take at most this share of its link.
 MAX_TAIL_LINK_SHARE = 0.6
