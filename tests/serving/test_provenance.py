@@ -10,11 +10,13 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from parallax_walk.admin.certificates import create_ca_certificate
+from parallax_walk.admin.versions import order_import, withdraw_version
 from parallax_walk.cli.app import app
+from parallax_walk.config.governance import VersionOrder
 from parallax_walk.config.keys import encode_certificate
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import CorruptDataError
+from parallax_walk.errors import ConfigurationError, CorruptDataError
 from parallax_walk.node.provenance import STORE_KEY, Provenance, describe_privacy
 from parallax_walk.protocol.records import Entry, Kind, Visit
 from parallax_walk.serving.client import Client
@@ -45,6 +47,16 @@ def test_export_verifies_offline_and_after_another_sites_export(start_server, di
     assert "does not cover adapter.gguf" in result.stderr
     assert "| s001 | 40 |" in (directory / "README.md").read_text()
     assert card["weights_hash"] in run_verify(directory).stdout
+
+
+def test_export_of_a_withdrawn_version_cannot_be_imported(directory):
+    backend = FakeBackend()
+    version = backend.get_version()
+    manifest = withdraw_version(backend.get_manifest(), VersionOrder(10, version.weights_hash))
+    with pytest.raises(ConfigurationError, match="withdrawn as step 10"):
+        order_import(manifest, directory, 2)
+    manifest = withdraw_version(backend.get_manifest(), VersionOrder(11, bytes(32)))
+    assert order_import(manifest, directory, 2).rollback.is_import
 
 
 def test_every_change_fails_the_verification(directory):

@@ -15,10 +15,16 @@ from parallax_walk.config.governance import (
 from parallax_walk.config.manifest import Manifest, Rollback
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.versions import Version
+from parallax_walk.serving.model_card import read_unverified_card
 
 
 def order_import(manifest: Manifest, adapter_directory: Path, serial: int) -> Manifest:
     """Return `manifest` with an order to commit the adapter. `serial` is that of its signature."""
+    # An import has another hash than the version that was exported.
+    if manifest.withdrawn_versions and (card := read_unverified_card(adapter_directory)):
+        for item in manifest.withdrawn_versions:
+            if item.weights_hash.hex() == card.weights_hash:
+                check_not_withdrawn(manifest, item.weights_hash)
     weights = read_peft_adapter(adapter_directory, manifest.model)
     check_not_withdrawn(manifest, weights.weights_hash)
     order = Rollback(serial, Version(0, weights.weights_hash, 0), is_import=True)

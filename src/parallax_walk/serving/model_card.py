@@ -77,21 +77,39 @@ def write_model_card(directory: Path, card: ModelCard, credentials: SiteCredenti
     (directory / PROVENANCE_FILE_NAME).write_bytes(msgspec.json.format(envelope) + b"\n")
 
 
+def read_unverified_card(directory: Path) -> ModelCard | None:
+    """Return the card of an export, or None if `directory` has none."""
+    path = directory / PROVENANCE_FILE_NAME
+    return _read_envelope(path)[2] if _is_provenance_file(path) else None
+
+
+def _is_provenance_file(path: Path) -> bool:
+    return path.is_file() and path.stat().st_size <= MAX_PROVENANCE_BYTES
+
+
+def _read_envelope(path: Path) -> tuple[_Envelope, bytes, ModelCard]:
+    """Return the envelope, the signed text of its card, and that card."""
+    try:
+        envelope = msgspec.json.decode(path.read_text("utf-8-sig"), type=_Envelope)
+        body = msgspec.json.format(bytes(envelope.card), indent=-1)
+        return envelope, body, msgspec.json.decode(body, type=ModelCard)
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise CorruptDataError(f"{path} is damaged: {error}") from None
+
+
 def verify_export(directory: Path, ca_path: Path) -> ModelCard:
     """Return the card if a site of the CA signed it and its files are unchanged."""
     path = directory / PROVENANCE_FILE_NAME
-    if not path.is_file() or path.stat().st_size > MAX_PROVENANCE_BYTES:
+    if not _is_provenance_file(path):
         raise ConfigurationError(f"{directory} is not an export with a {PROVENANCE_FILE_NAME}")
     try:
         ca_certificate = x509.load_pem_x509_certificate(ca_path.read_bytes())
     except ValueError:
         raise ConfigurationError(f"{ca_path} is not a PEM certificate") from None
+    envelope, body, card = _read_envelope(path)
     try:
-        envelope = msgspec.json.decode(path.read_text("utf-8-sig"), type=_Envelope)
-        body = msgspec.json.format(bytes(envelope.card), indent=-1)
-        card = msgspec.json.decode(body, type=ModelCard)
         certificate = x509.load_pem_x509_certificate(envelope.certificate.encode())
-    except (msgspec.DecodeError, ValueError, RecursionError, x509.InvalidVersion) as error:
+    except (ValueError, x509.InvalidVersion) as error:
         raise CorruptDataError(f"{path} is damaged: {error}") from None
     ca_chain = []
     with suppress(ConfigurationError):
