@@ -67,6 +67,7 @@ def test_holder_that_cannot_receive_a_version_leaves_the_rollback_to_another(tra
 
 
 def drop_sent_weights(simulation, site):
+    simulation.checker.eligibility.slowness.has_hidden_fault = True
     for other in simulation.list_others([site]):
         for message_type in (DiffChunk, StagedChunk, WeightsChunk):
             handlers = simulation.hosts[other].engine.context.network._handlers[message_type]

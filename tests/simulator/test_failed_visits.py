@@ -102,3 +102,15 @@ def test_checker_reports_an_exclusion_beyond_its_limit(monkeypatch):
     monkeypatch.setattr(penalties, "MAX_EXCLUSION_MS", 700_000)
     with pytest.raises(ViolationError, match="P5: site 0 is excluded"):
         fail_visits(2)
+
+
+@pytest.mark.parametrize("depth", [0, 4])
+def test_two_regenerations_in_one_outage_exclude_no_site(depth):
+    simulation = ScriptedSimulation(8, walk=WalkSettings(), lookahead_depth=depth)
+    site = simulation.list_others(simulation.list_acceptors())[0]
+    # Its links stay up, but it takes no token.
+    holder = simulation.hosts[site].engine._holder
+    holder.poll = lambda: None
+    assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].epoch == 2, 30)
+    del holder.poll
+    assert simulation.list_excluded_sites() == []

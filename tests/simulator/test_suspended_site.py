@@ -20,9 +20,10 @@ def suspend_repeatedly(simulation, site, count):
 
 
 def wait_for_return(simulation, site):
-    """Wait for the time that the site's status states, and for one more round."""
+    """Wait for the time that the site's status states, and for 15 s more."""
     checker, start = simulation.checker, simulation.checker.chosen[-1]
-    remaining_s = int(re.search(r"for (\d+) s", simulation.get_status(site).trainer_error)[1])
+    match = re.search(r"off the route for (\d+) s", simulation.get_status(site).trainer_error or "")
+    remaining_s = int(match[1]) if match else 0
     assert simulation.loop.run_until(
         lambda: checker.last_update_positions[site] > start.position, remaining_s + 15
     )
@@ -94,8 +95,11 @@ def test_walk_avoids_a_site_whose_links_stall_repeatedly(stall_s, up_s):
     stall_links(simulation, 1, 8, stall_s, up_s)
     # A visit takes 0.4 s.
     assert checker.chosen[-1].step - start.step >= 0.9 * 8 * (stall_s + up_s) / 0.4
-    start = checker.chosen[-1]
-    assert simulation.loop.run_until(lambda: checker.last_update_positions[1] > start.position, 120)
+    wait_for_return(simulation, 1)
+    # One later stall is charged only if the site is unstable again, which takes two.
+    simulation.loop.run_for(6)
+    stall_links(simulation, 1, 1, stall_s, 1.5)
+    assert simulation.get_status(1).is_trainer_ready
 
 
 def test_walk_avoids_a_site_whose_outgoing_traffic_stalls_repeatedly():

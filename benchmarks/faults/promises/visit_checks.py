@@ -13,11 +13,9 @@ ADVERTISEMENT_DELAY_S = 1.0
 HANDOFF_DELAY_S = 0.2
 # For a repaired site to start its worker, connect and catch up.
 RETURN_TIMEOUT_S = 10.0
-# The limits of docs/walk.md, by the number of counted failures.
-PENALTY_ROUND_COUNTS = (0, 8, 64, 512)
-RESET_SUCCESS_COUNT = 16
-MAX_PENALTY_S = 600.0
-TURN_KINDS = ("update", "skip")
+# How long docs/walk.md lets a delay count against its site.
+MAX_DEBT_S = 1200.0
+TURN_KINDS = ("update", "skip", "pass")
 
 
 def get_proposal_times(events: Sequence[dict]) -> dict[tuple[int, int, int], float]:
@@ -44,16 +42,14 @@ def check_visit_gaps(
         proposed_at = proposal_times.get((record.epoch, record.slot, record.step), proposed_at)
         timed_records.append((proposed_at, record))
     first_time = min((fault.started_at for fault in history.faults), default=0.0)
-    turn_times = [time for time, record in timed_records if record.kind in TURN_KINDS]
-    absences = {
-        site_id: [(0.0, first_time), *_list_penalties(events, site_id, turn_times, len(site_ids))]
-        for site_id in site_ids
-    }
+    absences = {site_id: list(_list_failed_visits(events, site_id)) for site_id in site_ids}
     for fault in history.faults:
         serials = [item.manifest_serial for time, item in timed_records if time < fault.started_at]
         for site_id in _list_affected_sites(history, fault, manifests[max([1, *serials])]):
             absences[site_id].append((fault.started_at, _find_return_time(history, fault, site_id)))
     for index, site_id in enumerate(site_ids):
+        fault_times = [start for start, _ in absences[site_id]]
+        absences[site_id] += [(0.0, first_time), *_list_exclusions(history, site_id, fault_times)]
         gap = removed_count = 0
         for time, record in timed_records[1:]:
             sites = manifests[record.manifest_serial].sites
@@ -74,28 +70,25 @@ def _get_bound(member_count: int) -> int:
     return max(2 * member_count - 1, member_count + 16)
 
 
-def _list_penalties(
-    events: Sequence[dict], site_id: str, turn_times: Sequence[float], site_count: int
-) -> Iterator[tuple[float, float]]:
-    """Yield the time off the route that docs/walk.md allows after each failed visit."""
-    started_at, durations_s, success_times = 0.0, [], list[float]()
+def _list_failed_visits(events: Sequence[dict], site_id: str) -> Iterator[tuple[float, float]]:
+    """Yield the time of each, which includes the record with which the site passes the token on."""
+    started_at = 0.0
     for event in (item for item in events if item["site"] == site_id):
         if event["event"] == "visit_started":
             started_at = event["time"] - event["wait_s"]
         elif event["event"] == "visit_failed":
-            success_times = []
-            durations_s.append(event["time"] - started_at)
-            turn_count = (PENALTY_ROUND_COUNTS[: len(durations_s)][-1] + 1) * site_count
-            delays_s = [time - event["time"] for time in turn_times if time > event["time"]]
-            limits_s = MAX_PENALTY_S, sum(durations_s) + 4 * durations_s[-1], *delays_s[turn_count:]
-            penalty_s = min(limits_s) + ADVERTISEMENT_DELAY_S
-            # The interval includes the record with which the site passes the token on.
-            yield started_at, event["time"] + (penalty_s if durations_s[1:] else HANDOFF_DELAY_S)
-        elif event["event"] == "proposed" and event["kind"] == "update":
-            success_times.append(started_at)
-            span_s = started_at - success_times[0]
-            if len(success_times) == RESET_SUCCESS_COUNT or span_s >= sum(durations_s):
-                durations_s = []
+            yield started_at, event["time"] + HANDOFF_DELAY_S
+
+
+def _list_exclusions(
+    history: History, site_id: str, fault_times: Sequence[float]
+) -> Iterator[tuple[float, float]]:
+    """Yield the times for which a site's status says that it is off the route after own faults."""
+    samples = [sample for sample in history.statuses if sample.site_id == site_id]
+    for previous, sample, following in zip(samples, samples[1:], samples[2:], strict=False):
+        has_debt = any(0 <= sample.sampled_at - time <= MAX_DEBT_S for time in fault_times)
+        if has_debt and "delayed the token" in (sample.trainer_error or ""):
+            yield previous.sampled_at, following.sampled_at + ADVERTISEMENT_DELAY_S
 
 
 def _list_affected_sites(history: History, fault: Fault, manifest: Manifest) -> set[str]:

@@ -21,17 +21,23 @@ MAX_UNCERTAIN_DELAY_MS = 4_000
 
 
 def charge_delay(
-    state: WalkState, holder: Holder, delay_ms: int, now_ms: int, has_failed: bool = False
+    state: WalkState,
+    holder: Holder,
+    delay_ms: int,
+    now_ms: int,
+    has_failed: bool = False,
+    is_unstable: bool = False,
 ) -> WalkState:
     """Return `state` after the process `holder` has delayed the token, at the walk's `now_ms`.
 
     A visit that `has_failed` has cost its site a turn, and its trainer is replaced.
+    A site that `is_unstable` has stalled before, so no delay of it is a first one.
     """
     debts = {item.holder: item for item in state.penalties if item.paid_at_ms > now_ms}
     previous = debts.pop(holder, None)
     debt_ms = DEBT_FACTOR * delay_ms + (previous.paid_at_ms - now_ms if previous else 0)
     debt_ms = min(debt_ms, MAX_EXCLUSION_MS)
-    if previous is not None:
+    if previous is not None or is_unstable:
         # The site returns with a debt, so its next delay excludes it at once, and for longer.
         excluded_until_ms, paid_at_ms = now_ms + debt_ms, now_ms + 2 * debt_ms
     else:

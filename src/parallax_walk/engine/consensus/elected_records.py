@@ -42,10 +42,22 @@ def plan_repaired_walk(
     )
     schedule = Schedule(context, chain.entries[-1])
     walk, holder = schedule.walk, parent.next_holder
-    if holder and context.topology.is_running(holder) and stall_s < MIN_OUTAGE_S:
+    if (
+        holder
+        and context.topology.is_running(holder)
+        and _is_holder_at_fault(context, parent, stall_s)
+    ):
         delay_ms = min(round(1000 * stall_s), MAX_UNCERTAIN_DELAY_MS)
         walk = charge_delay(walk, holder, delay_ms, parent.walk_time_ms + round(1000 * stall_s))
     return schedule.plan_walk(walk, view, has_failed)
+
+
+def _is_holder_at_fault(context: Context, parent: Record, stall_s: float) -> bool:
+    """One outage can take several elections, and may have stopped this site too."""
+    is_repeated = parent.kind is Kind.REGENERATE or (
+        parent.kind is Kind.MEMBERSHIP and parent.slot <= parent.election_slot + 2
+    )
+    return stall_s < MIN_OUTAGE_S and not (is_repeated or context.suspensions.is_measuring)
 
 
 def plan_repaired_committee(context: Context, parent: Record) -> Committee | None:

@@ -67,5 +67,7 @@ class DelayMeter:
             is_unstable = site in self._handoff_s
             if delay_s > max(0 if is_unstable else MIN_DELAY_S, self._schedule.turnaround_s):
                 holder = context.topology.get_holder(site)
-                walk = charge_delay(walk, holder, round(1000 * delay_s), now_ms, has_failed)
+                walk = charge_delay(
+                    walk, holder, round(1000 * delay_s), now_ms, has_failed, is_unstable
+                )
         return walk

@@ -7,6 +7,7 @@ from parallax_walk.protocol.records import Entry
 from parallax_walk.protocol.saves import get_diff_hash
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.host import SimulatedHost
+from parallax_walk.testbed.simulator.slowness import SlownessChecker
 from parallax_walk.testbed.simulator.world import World
 from parallax_walk.walk.state import decode_walk_state
 from parallax_walk.walk.view import NetworkView
@@ -22,6 +23,7 @@ class Eligibility:
     def __init__(self, simulation: World, hosts: Mapping[int, SimulatedHost]) -> None:
         self._simulation = simulation
         self._hosts = hosts
+        self.slowness = SlownessChecker(simulation, hosts)
         # By site, and by whether its disk was slow or lacked a received diff.
         self._withheld_since: dict[tuple[int, bool], float] = {}
         self._penalized_sites: set[int] = set()
@@ -34,6 +36,7 @@ class Eligibility:
     def list_waiting_sites(self, view: NetworkView, entry: Entry) -> frozenset[int]:
         """Return the sites in the `view` of the author of `entry` that could train."""
         now = self._simulation.loop.now
+        self.slowness.check_entry(entry)
         self._penalized_sites = self._list_penalized_sites(entry)
         self._withheld_since = {
             key: self._withheld_since.get(key, now)

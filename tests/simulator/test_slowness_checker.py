@@ -1,0 +1,61 @@
+"""Engines that starve a healthy site, or train on stale weights, are caught."""
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.engine.visits import delays, early_turn
+from parallax_walk.engine.visits.outcome import Outcome
+from parallax_walk.protocol.records import Kind
+from parallax_walk.testbed.checks.checker import check_ancestor
+from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.walk import slowdowns
+from parallax_walk.walk.penalties import charge_delay
+from tests.simulator.scripted import ScriptedSimulation
+
+
+def create_simulation(site_count, depth):
+    privacy = PrivacySettings(enabled=False)
+    return ScriptedSimulation(site_count, lookahead_depth=depth, privacy=privacy)
+
+
+def test_healthy_site_that_always_passes(monkeypatch):
+    simulation, choose_outcome = create_simulation(6, 2), early_turn.EarlyTurn.choose_outcome
+    monkeypatch.setattr(
+        early_turn.EarlyTurn,
+        "choose_outcome",
+        lambda turn, chain: (
+            Outcome(Kind.PASS) if chain.tail.next_holder.site == 0 else choose_outcome(turn, chain)
+        ),
+    )
+    with pytest.raises(ViolationError, match="the healthy site 0 passed 4 times"):
+        simulation.loop.run_for(10)
+
+
+@pytest.mark.parametrize("depth", [0, 2])
+def test_healthy_site_that_is_charged(monkeypatch, depth):
+    simulation = create_simulation(6, depth)
+    holder = simulation.hosts[0].engine.context.holder
+    monkeypatch.setattr(
+        delays.DelayMeter,
+        "charge_delays",
+        lambda meter, walk, now_ms, has_failed: charge_delay(walk, holder, 1000, now_ms),
+    )
+    with pytest.raises(ViolationError, match="charges site 0 without a delay"):
+        simulation.loop.run_for(2)
+
+
+def test_all_sites_that_start_too_early(monkeypatch):
+    monkeypatch.setattr(slowdowns, "get_start_distance", lambda *arguments: 6)
+    with pytest.raises(ViolationError, match=r"median planned age is 6\.0 times"):
+        create_simulation(8, 1).loop.run_for(10)
+
+
+def test_update_that_states_a_pass_which_the_ledger_lacks():
+    records = create_simulation(6, 2).checker.chosen
+    index = max(index for index, record in enumerate(records) if record.visit)
+    visit = records[index].visit
+    for pass_count in (0, 1):
+        ancestor = replace(visit.ancestor, pass_count=pass_count)
+        record = records[index].replace_fields(visit=replace(visit, ancestor=ancestor))
+        assert len(list(check_ancestor(record, reversed(records[:index])))) == pass_count
