@@ -163,34 +163,27 @@ def test_partition_exempts_only_its_smaller_side(simulation, kind, isolated_site
     assert list(history.violations) == promises
 
 
-@pytest.mark.parametrize(("round_count", "promises"), [(15, []), (25, ["P5"])])
-def test_second_failed_visit_excuses_eight_rounds(simulation, round_count, promises):
-    records, history = create_records(simulation, [1, 2, 3, 4] * round_count), History()
+@pytest.mark.parametrize(
+    ("has_failed_visit", "trainer_error", "promises"),
+    [
+        (True, "its turns delayed the token", []),
+        (False, "its turns delayed the token", ["P5"]),
+        (True, None, ["P5"]),
+    ],
+)
+def test_exclusion_needs_a_fault_of_the_site_and_shows_in_its_status(
+    simulation, has_failed_visit, trainer_error, promises
+):
+    records = create_records(simulation, [1, 2, 3, 4] * 15)
+    samples = [replace(create_sample(time), trainer_error=trainer_error) for time in (-1, 1, 1000)]
     failures = [
         {"site": "s000", "event": name, "time": time, "wait_s": 0}
-        for name, time in zip(
-            ["visit_started", "visit_failed"] * 2, (-60, -30, -30, 0), strict=True
-        )
+        for name, time in (("visit_started", -30), ("visit_failed", 0))
     ]
+    history, events = History(statuses=samples), failures if has_failed_visit else []
     check_visit_gaps(
-        history, records, {1: simulation.manifest}, failures + create_proposals(records)[1:]
+        history, records, {1: simulation.manifest}, events + create_proposals(records)[1:]
     )
-    assert list(history.violations) == promises
-
-
-@pytest.mark.parametrize(
-    ("success_times", "promises"),
-    [([-30] * 15, []), ([-30] * 16, ["P5"]), ([-59, -30], []), ([-60, -30], ["P5"])],
-)
-def test_updates_reset_the_count_of_failed_visits(simulation, success_times, promises):
-    records, history = create_records(simulation, [1, 2, 3, 4] * 15), History()
-    times = [("visit_started", -90), ("visit_failed", -60)]
-    times += [(name, time) for time in success_times for name in ("visit_started", "proposed")]
-    times += [("visit_started", -30), ("visit_failed", 0)]
-    fields = {"site": "s000", "wait_s": 0, "kind": "update", "epoch": -1, "slot": 0, "step": 0}
-    events = [{"event": name, "time": time, **fields} for name, time in times]
-    events += create_proposals(records)[1:]
-    check_visit_gaps(history, records, {1: simulation.manifest}, events)
     assert list(history.violations) == promises
 
 

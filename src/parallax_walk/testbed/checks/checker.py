@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import statistics
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -16,6 +17,8 @@ from parallax_walk.walk.bounds import get_max_gap_hops, get_max_gap_updates
 
 # A multiple of depth + 1, from docs/lookahead.md. It is independent of the engine's constants.
 MAX_START_AGE_RATIO = 32
+# A multiple of the depth, from the same page.
+MAX_MEDIAN_AGE_RATIO = 4
 
 
 def find_violations(
@@ -28,6 +31,8 @@ def find_violations(
         earlier = map(records.__getitem__, range(index - 1, -1, -1))
         violations += check_ancestor(record, itertools.chain(earlier, [manifest.genesis]))
         violations += check_age_limits(record, manifest)
+    ratios = (get_age_ratio(record, manifest) for record in records)
+    violations += check_median_age([ratio for ratio in ratios if ratio is not None])
     violations += check_saves(manifest, history, records)
     violations += check_reads(history.reads, [manifest.genesis, *records])
     if manifest.walk.policy == "sweep":
@@ -80,9 +85,19 @@ def check_ancestor(record: Record, earlier_records: Iterable[Record]) -> Iterato
     age = record.step - 1 - ancestor.step
     if age > (max_age := ancestor.max_age + ancestor.overtaken_count):
         yield f"P2: slot {record.slot} has an ancestor of age {age}, above {max_age}"
+    # An election can have discarded passes.
+    pass_count, has_election = 0, False
     for earlier in earlier_records:
+        pass_count += earlier.kind is Kind.PASS and earlier.author == record.author
+        has_election |= earlier.kind is Kind.REGENERATE
+        # The ancestor is the first record with its weights, or a later one.
+        is_first = earlier.kind not in (Kind.PASS, Kind.SKIP, Kind.MEMBERSHIP, Kind.REGENERATE)
         if (earlier.step, earlier.weights_hash) == (ancestor.step, ancestor.weights_hash):
-            return
+            if has_election or ancestor.pass_count <= pass_count:
+                return
+            if is_first:
+                yield f"P2: slot {record.slot} states passes that the ledger lacks"
+                return
         if earlier.step < ancestor.step or earlier.kind in (Kind.ROLLBACK, Kind.RECOVER):
             break
     yield f"P2: slot {record.slot} was trained on the discarded weights of step {ancestor.step}"
@@ -103,6 +118,20 @@ def check_age_limits(record: Record, manifest: Manifest) -> Iterator[str]:
             f"P2: slot {record.slot} has an ancestor of age {age} with max_age {ancestor.max_age}, "
             f"which lookahead depth {depth} does not allow"
         )
+
+
+def get_age_ratio(record: Record, manifest: Manifest) -> float | None:
+    """Return the planned age of an early update, as a multiple of the depth."""
+    if record.visit is None or record.visit.ancestor is None:
+        return None
+    depth = manifest.training.get_lookahead_depth(record.update_count - 1)
+    return record.visit.ancestor.max_age / depth if depth else None
+
+
+def check_median_age(age_ratios: Sequence[float]) -> Iterator[str]:
+    """Only slow sites may start much earlier than the depth."""
+    if age_ratios and (ratio := statistics.median(age_ratios)) > MAX_MEDIAN_AGE_RATIO:
+        yield f"P2: the median planned age is {ratio:.1f} times the lookahead depth"
 
 
 def check_saves(manifest: Manifest, history: History, records: Sequence[Record]) -> Iterator[str]:

@@ -158,6 +158,7 @@ class FaultInjector:
                 return partial(_discard_key, simulation.links.message_faults, site)
             case "clock_jump":
                 host.clock_offset_s += random.choice([1, 10, 1e4]) * random.random()
+                simulation.checker.eligibility.slowness.record_suspension(host.site)
                 return lambda: None
             case "hung_trainer":
                 return _set_attribute(machine, "is_trainer_hung", True, False)

@@ -145,6 +145,7 @@ class Simulation:
             host.backlog = []
         elif not is_paused and host.backlog is not None:
             backlog, host.backlog = host.backlog, None
+            self.checker.eligibility.slowness.record_suspension(site)
             for callback, args in backlog:
                 self.loop.call_later(0, host, callback, *args)
         self.links.update_site(site, is_silent=True)
