@@ -50,6 +50,10 @@ def is_log_current(simulation, site):
     return anchor.step == step and engine.weights.is_stored(anchor.weights_hash)
 
 
+def list_keepers(simulation):
+    return [*simulation.list_acceptors(), simulation.checker.chosen[-1].learner]
+
+
 def list_unsaved_steps(simulation, first_step, last_step):
     saved_steps = {record.step for record in simulation.checker.saved.values()}
     return sorted(set(range(first_step, last_step + 1)) - saved_steps)
@@ -61,7 +65,7 @@ def test_receivers_save_every_update_without_its_weights():
     simulation.wait_for_saves(40)
     assert not list_unsaved_steps(simulation, first_step, first_step + 25)
     assert not traffic.list_messages(WeightsRequest | DiffRequest | GapRequest)
-    others = simulation.list_others(simulation.list_acceptors())
+    others = simulation.list_others(list_keepers(simulation))
     record = next(
         x for x in reversed(simulation.checker.saved.values()) if x.next_holder.site in others
     )
@@ -146,20 +150,19 @@ def test_acceptors_fetch_the_diffs_that_were_lost():
 
 def test_token_is_regenerated_soon_if_two_authors_stop_with_their_records():
     simulation = create_simulation(16)
-    acceptors, traffic = simulation.list_acceptors(), Traffic(simulation)
+    keepers, traffic = {*list_keepers(simulation)}, Traffic(simulation)
     lost_records = {}
 
     def is_lost(site, neighbor, message):
-        if not isinstance(message, Propose) or neighbor not in acceptors:
+        if not isinstance(message, Propose):
             return False
-        entries = message.proposal.chain.entries
-        tail = entries[-1].record
-        if (not lost_records and not {site, tail.next_holder.site} & {*acceptors}) or (
-            tail.slot - 1 in lost_records and len(lost_records) == 1
-        ):
-            lost_records[tail.slot] = tail
-        is_token = tail.next_holder.site == neighbor
-        return tail.slot in lost_records and tail.epoch == 0 and not is_token
+        tail = message.proposal.chain.tail
+        if len(lost_records) < 2 and tail.slot > max(lost_records, default=0):
+            if {tail.author, tail.next_holder.site} & keepers:
+                lost_records.clear()
+            else:
+                lost_records[tail.slot] = tail
+        return tail.slot in lost_records and tail.epoch == 0 and neighbor != tail.next_holder.site
 
     traffic.is_lost = is_lost
     assert simulation.loop.run_until(lambda: len(lost_records) == 2, 5)

@@ -52,14 +52,14 @@ def test_slow_backup_link_causes_no_regeneration():
     assert simulation.hosts[1].engine.weights.get_stall_timeout_s() < 3
 
 
-@pytest.mark.parametrize(("seed", "uplink_mbit_s"), [(0, 0.1), (14, 0.25), (20, 0.25)])
-def test_saves_of_a_slow_site_do_not_pile_up_under_lookahead(seed, uplink_mbit_s):
-    """The diffs take 0.5 Mb/s. The ledger alone takes 0.1 Mb/s, and precedes the versions."""
+@pytest.mark.parametrize("seed", [0, 14, 20])
+def test_saves_of_a_slow_site_do_not_pile_up_under_lookahead(seed):
+    """The diffs take 0.5 Mb/s, and the ledger alone would fill the link."""
     simulation = ScriptedSimulation(
         7,
         seed,
         link_mbit_s=100,
-        uplinks={6: uplink_mbit_s},
+        uplinks={6: 0.1},
         parameter_count=20_000,
         lookahead_depth=6,
         walk=WalkSettings(publish_interval_s=10),
@@ -74,7 +74,7 @@ def test_saves_of_a_slow_site_do_not_pile_up_under_lookahead(seed, uplink_mbit_s
     )
     assert sum(map(len, frames)) < 200_000
     assert published.step > 100
-    assert engine.publisher.list_published()[-1].step >= published.step or uplink_mbit_s == 0.1
+    assert engine.publisher.list_published()[-1].step >= published.step
 
 
 def test_site_whose_downloads_outlast_many_publications_keeps_storing_versions():

@@ -5,6 +5,7 @@ import pytest
 from parallax_walk.engine.messages import Propose
 from parallax_walk.protocol.rejoin import MAX_FORMER_ID_COUNT
 from parallax_walk.status import PauseCause
+from parallax_walk.testbed.simulator.conditions import has_quorums
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.links import MessageFaults
 from tests.simulator.scripted import RESTORE_METHODS, ScriptedSimulation
@@ -306,3 +307,28 @@ def test_blackout_before_the_first_write_of_a_site_that_has_not_rejoined_is_no_r
     simulation.cut_power(simulation.sites)
     simulation.start_sites(simulation.sites)
     simulation.expect_resumption()
+
+
+class ImagedSimulation(ScriptedSimulation):
+    """Keeps an image of each disk from before the first start."""
+
+    def start(self):
+        self.images = self.create_backups()
+        super().start()
+
+
+@pytest.mark.parametrize("lookahead_depth", [0, 6])
+def test_images_of_half_of_the_members_from_before_their_first_start_need_a_recovery(
+    lookahead_depth,
+):
+    """A quorum of acceptors is intact, but the other half of the members is no witness quorum."""
+    simulation = ImagedSimulation(18, link_offsets=LINK_OFFSETS, lookahead_depth=lookahead_depth)
+    simulation.wait_for_saves(10)
+    acceptors = simulation.list_acceptors()
+    restored = acceptors[:3] + simulation.list_others(acceptors)[:6]
+    simulation.cut_power(restored)
+    simulation.restore_sites(restored, simulation.images, "block_and_reboot")
+    simulation.start_sites(restored)
+    simulation.loop.run_for(5)
+    assert not has_quorums(simulation, {*simulation.sites}, {*simulation.sites})
+    assert not simulation.expect_recovery()
