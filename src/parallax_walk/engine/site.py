@@ -96,7 +96,13 @@ class SiteEngine:
         )
         self._link_state = link_state = LinkState(context, neighbors, replica.anchor.rank)
         self._gossip = Gossip(context, replica, neighbors, link_state, self.manifests)
-        self._ledger_sync = LedgerSync(context, witnessed, neighbors, replica.report_fork)
+        self._ledger_sync = LedgerSync(
+            context,
+            witnessed,
+            neighbors,
+            replica.report_fork,
+            self.publisher.archive.is_downloading,
+        )
         sender = HandoffSender(context, replica)
         self._proposer = proposer = Proposer(context, replica, sender, stager)
         self._watchdog = watchdog = Watchdog(context, replica, weights, log)

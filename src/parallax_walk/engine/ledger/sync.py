@@ -49,6 +49,8 @@ MAX_QUEUED_SIZE = 4 * MAX_ROW_COUNT * ROW_SIZE
 NEIGHBOR_TIMEOUT_S = 8.0
 # After this long without progress, `ledger_end` passes the slots that are still missing.
 GAP_TIMEOUT_S = 30.0
+# The interval between requests while a version is downloaded, which their replies would delay.
+DEFERRED_INTERVAL_S = 20.0
 
 
 class LedgerSync:
@@ -58,11 +60,13 @@ class LedgerSync:
         replica: ReplicaView,
         neighbors: Neighbors,
         report_fork: Callable[[LedgerRow, LedgerRow], None],
+        is_downloading_version: Callable[[], bool],
     ) -> None:
         self._context = context
         self._replica = replica
         self._neighbors = neighbors
         self._report_fork = report_fork
+        self._is_downloading_version = is_downloading_version
         self._store = context.host.disk.store
         self._scanner = LedgerScanner(self._store)
         self._scanned_at = float("-inf")
@@ -181,8 +185,16 @@ class LedgerSync:
         transfer_s = MAX_URGENT_ROW_COUNT * ROW_SIZE / context.network.get_path_rate(context.site)
         return context.get_time() - self._requested_at < transfer_s
 
+    def _is_deferred(self) -> bool:
+        elapsed_s = self._context.get_time() - self._requested_at
+        return elapsed_s < DEFERRED_INTERVAL_S and self._is_downloading_version()
+
     def _ask_next_source(self) -> None:
-        if self._gaps and self._sources and not self._is_reply_in_transit():
+        if (
+            self._gaps
+            and self._sources
+            and not (self._is_reply_in_transit() or self._is_deferred())
+        ):
             context, now = self._context, self._context.get_time()
             self._unanswered_since = min(self._unanswered_since, now)
             is_urgent = now - self._unanswered_since > NEIGHBOR_TIMEOUT_S

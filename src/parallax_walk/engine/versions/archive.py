@@ -85,6 +85,9 @@ class Archive:
         stored = [item for item in self.versions if self._weights.has_snapshot(item.weights_hash)]
         return [item for item in stored if not is_withdrawn(self._context.manifest, item)]
 
+    def is_downloading(self) -> bool:
+        return bool(self._downloads)
+
     def list_known(self) -> list[Version]:
         """Return the versions that this site or a neighbor retains, with duplicates."""
         return [*self.versions, *self._list_neighbor_versions()]
