@@ -56,6 +56,8 @@ def test_each_row_of_a_batch_follows_its_own_schema(model):
         {"type": "string", "format": "icd-code"},
         {"type": "integer", "minimum": 3, "maximum": 2},
         {"$ref": "other.json"},
+        {"properties": {"code": {"enum": [1, 999000011000000103]}}},
+        {"const": {"codes": [-(2**53) - 1]}},
         {"$ref": "#"},
         {
             "allOf": [

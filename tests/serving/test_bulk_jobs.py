@@ -204,6 +204,9 @@ def test_job_waits_for_a_site_that_is_down_if_the_other_cannot_answer(
     [
         ("a.txt", "é\u2028 x\r\n\r\nb", [(None, "é\u2028 x"), (None, "b")]),
         ("a.CSV", 'ID,Prompt,x\r\n007,"a,\r\n""b""",\r\n,,\r\n', [("007", 'a,\n"b"')]),
+        ("a.csv", "prompt\na\nb\n\n", [(None, "a"), (None, "b")]),
+        ("a.csv", "x,prompt\r\r\n1,a\r\r\n2,b", [(None, "a"), (None, "b")]),
+        ("a.csv", "prompt,id\na,1\n,\nb", [("1", "a"), (None, "b")]),
         ("a.jsonl", '{"id": 7, "prompt": "a\\nb", "label": 1}\r\n\r\n', [(7, "a\nb")]),
     ],
 )
@@ -221,6 +224,9 @@ def test_files_are_read_as_users_save_them(tmp_path, name, text, expected):
         ("a.csv", b"id;prompt\n1;a", "one column named prompt"),
         ("a.csv", b"prompt\na\nb, c", "row 2: it has more columns"),
         ("a.csv", b'prompt\n"a\nb', "row 1: unexpected end"),
+        ("a.csv", b"id,prompt,ID\n1,a,2", "more than one column named id"),
+        ("a.csv", b"prompt\na\n\nb", "row 2: it is empty"),
+        ("a.csv", b"prompt,label\na,1\n,\nb,2", "row 2: it is empty"),
         ("a.jsonl", b'{"prompt": "a"}\n{"text": "b"}', "row 2: a row needs"),
     ],
 )

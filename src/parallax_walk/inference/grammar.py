@@ -1,6 +1,7 @@
 """Restricts a completion to the JSON texts that a schema accepts."""
 
 import functools
+import json
 from typing import Any
 
 import llguidance
@@ -29,8 +30,9 @@ class SchemaConstraint:
 
     def __init__(self, schema: str, model: AdapterModel) -> None:
         try:
+            json.loads(schema, object_hook=_check_constants)
             grammar = llguidance.LLMatcher.grammar_from_json_schema(schema, overrides=_JSON_OPTIONS)
-        except ValueError as error:
+        except (ValueError, RecursionError) as error:
             raise _create_schema_error(str(error)) from None
         self._matcher = llguidance.LLMatcher(_load_vocabulary(model), grammar, log_level=0)
         self._compute_mask()
@@ -51,6 +53,18 @@ class SchemaConstraint:
         if self._matcher.is_error():
             raise _create_schema_error(self._matcher.get_error())
         self._is_forbidden = torch.frombuffer(bytearray(bias), dtype=torch.uint8) == 0
+
+
+def _check_constants(schema: dict[str, Any]) -> dict[str, Any]:
+    """llguidance would round a large integer, and generate a value that the schema rejects."""
+    values = [schema.get("const"), schema.get("enum")]
+    while values:
+        value = values.pop()
+        if isinstance(value, list | dict):
+            values.extend(value.values() if isinstance(value, dict) else value)
+        elif isinstance(value, int) and abs(value) > 2**53:
+            raise ValueError(f"the constant {value} exceeds 2^53; write it as a string")
+    return schema
 
 
 def _create_schema_error(cause: str) -> ConfigurationError:

@@ -76,15 +76,24 @@ def _parse_lines(lines: io.StringIO, suffix: str) -> Iterator[Prompt]:
 
 def _parse_csv(lines: io.StringIO) -> Iterator[Prompt]:
     csv.field_size_limit(MAX_INPUT_BYTES)
-    reader = csv.DictReader(lines, strict=True)
-    reader.fieldnames = [name.strip().lower() for name in reader.fieldnames or ()]
-    if reader.fieldnames.count("prompt") != 1:
+    reader = csv.reader(lines, strict=True)
+    names = [name.strip().lower() for name in next(reader, ())]
+    if names.count("prompt") != 1:
         raise ValueError("the header needs one column named prompt, and commas between columns")
-    for row in reader:
-        if None in row:
+    if names.count("id") > 1:
+        raise ValueError("the header has more than one column named id")
+    has_empty_row = False
+    for cells in reader:
+        if len(cells) > len(names):
             raise ValueError("it has more columns than the header; quote a prompt with a comma")
-        if any(row.values()):
-            yield Prompt(row.get("id"), row["prompt"])
+        if not any(cells):
+            # An empty line is a row only in a file of one column.
+            has_empty_row |= bool(cells) or len(names) == 1
+        elif has_empty_row and "id" not in names:
+            raise ValueError("it is empty, which would shift the later answers; add a column id")
+        else:
+            row = dict(zip(names, cells, strict=False))
+            yield Prompt(row.get("id"), row.get("prompt"))
 
 
 class BulkJob:

@@ -170,9 +170,9 @@ class Transport:
             summary = "; ".join(f"{url}: {error}" for url, error in failures.items())
             if not any(error.status in RETRYABLE_STATUSES for error in failures.values()):
                 # A site that is down may accept later what the others have refused.
-                for error in failures.values():
-                    if error.status is None or error.status >= 500:
-                        raise SiteError(summary, error.status)
+                for failure in failures.values():
+                    if failure.status is None or failure.status >= 500:
+                        raise SiteError(summary, failure.status)
                 if any(error.exceeds_site_limit for error in failures.values()):
                     raise ConfigurationError(summary)
                 raise SiteError(summary, failures[url].status)
