@@ -1,0 +1,170 @@
+"""The model, the notes and the private steps of a run."""
+
+import functools
+import json
+import math
+import tempfile
+from pathlib import Path
+from typing import NamedTuple
+from unittest.mock import patch
+
+import torch
+from transformers import AutoTokenizer
+
+from benchmarks.learning.cohorts.schedule import split_list
+from benchmarks.learning.consortium.base_model import MODELS, write_small_model
+from benchmarks.learning.consortium.environment import TOPIC_COUNT
+from benchmarks.learning.consortium.run import Run
+from benchmarks.learning.consortium.scoring import Scorer
+from benchmarks.learning.consortium.sites import LABELS, QUESTION, create_topic_notes
+from benchmarks.learning.corpora import load_topics
+from parallax_walk.adapter.export import write_peft_adapter
+from parallax_walk.adapter.update import BLOCK_LENGTH, count_blocks
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.model.pinning import pin_model
+from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch
+from parallax_walk.training.calibration import measure_noise_tolerance
+from parallax_walk.training.defaults import create_default_training
+from parallax_walk.training.privacy import clipping, step_size
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.plan import SitePlan, plan_step
+from parallax_walk.training.privacy.visit import _MAX_ENTRY_DEVIATIONS
+
+MICRO_BATCH_ROW_COUNT = 32
+# The weights of the steps that are preconditioned together.
+DIRECTION_BATCH_SIZE = 1 << 22
+# A visit's noise is a window of this many Gaussian values, at a random offset.
+NOISE_POOL_SIZE = 1 << 24
+# Exports are on a grid of this share of the learning rate.
+EXPORT_GRID_RATIO = 1 / 4096
+
+
+class Step(NamedTuple):
+    plan: SitePlan
+    size: step_size.StepSize
+    spent: float
+
+
+def prepare_model(arm, corpora_directory):
+    """Write the small model and the tokenized notes once, and return their directory."""
+    directory = corpora_directory / "models" / f"{arm.model}-{arm.corpus}"
+    if directory.exists():
+        return directory
+    directory.parent.mkdir(exist_ok=True)
+    staging, base = Path(tempfile.mkdtemp(dir=directory.parent)), MODELS[arm.model]
+    topics = load_largest_topics(arm, corpora_directory)
+    texts = [row["text"] for topic in topics for row in topic.training_rows]
+    write_small_model(base.name, texts, QUESTION + "".join(LABELS), staging / "model")
+    model, tokenizer = pin_model(str(staging / "model")), AutoTokenizer.from_pretrained(staging / "model")
+    for task in ("text", "label"):
+        run = Run(task=task)
+        notes = create_topic_notes(run, topics, tokenizer)
+        batches = [create_batch(model, part, run.tokens, 0)[:2] for part in notes]
+        torch.save(batches, staging / f"{task}.pt")
+    tolerance = measure_noise_tolerance(pin_model(base.name))
+    (staging / "tolerance.json").write_text(json.dumps(tolerance))
+    if not directory.exists():
+        staging.rename(directory)
+    return directory
+
+
+def load_largest_topics(arm, corpora_directory):
+    topics = load_topics(corpora_directory / arm.corpus)
+    return sorted(topics, key=lambda topic: -len(topic.training_rows))[:TOPIC_COUNT]
+
+
+class Problem:
+    def __init__(self, arm, corpora_directory):
+        directory, dtype = prepare_model(arm, corpora_directory), MODELS[arm.model].dtype
+        tolerance = json.loads((directory / "tolerance.json").read_text())
+        self.training = create_default_training(True, tolerance)
+        self._model = pin_model(str(directory / "model"), dtype=dtype, seed=arm.seed)
+        self.spec = self._model.spec
+        self._topic_rows = torch.load(directory / f"{arm.task}.pt")
+        topics = load_largest_topics(arm, corpora_directory)
+        self._scorer = Scorer(Run(task=arm.task), directory / "model", dtype, topics)
+        self._clipper = clipping.RowClipper(self._model)
+        self._rows_per_visit = arm.rows
+        torch.manual_seed(arm.seed)
+        self._noise = torch.randn(NOISE_POOL_SIZE + self.spec.parameter_count)
+        self.plan_visit = functools.cache(self._plan_visit)
+
+    def score_weights(self, values):
+        grid_step = EXPORT_GRID_RATIO * self.training.learning_rate
+        weights = Weights((values / grid_step).round().int().numpy(), grid_step)
+        with tempfile.TemporaryDirectory() as name:
+            write_peft_adapter(Path(name) / "export", weights, self.spec)
+            return self._scorer.score_adapter(Path(name) / "export")
+
+    def _plan_visit(self, patient_count, position):
+        """Return the shipped plan for a site's visit after `position` earlier ones."""
+        privacy = self.training.privacy
+        spent = self.plan_visit(patient_count, position - 1).spent if position else 0.0
+        plan = plan_step(self.training, patient_count, spent)
+        accountant = create_filter(privacy.epsilon, privacy.delta)
+        spent += accountant.compute_cost(plan.sample_rate, plan.noise_multiplier)
+        size = step_size.select_step_size(self.training, self.spec.parameter_count, plan.signal)
+        return Step(plan, size, spent)
+
+    def compute_topic_gradients(self, values, visits, damping_threshold):
+        """Return unbiased estimates of each topic's mean clipped gradient at `values`.
+
+        Rows are divided among the topics as the patients of `visits` are.
+        """
+        mix = torch.tensor([visit.site.topic_shares for visit in visits]).mean(0)
+        row_count = max(1, round(self._rows_per_visit * len(visits)))
+        points = (torch.arange(row_count) + torch.rand(())) / row_count
+        topics = torch.searchsorted(mix.cumsum(0), points).clamp_(max=len(mix) - 1)
+        parts = [
+            (tokens[rows], labels[rows])
+            for (tokens, labels), count in zip(self._topic_rows, topics.bincount(), strict=False)
+            for rows in [torch.randint(len(labels), (count,))]
+        ]
+        tokens, labels = map(torch.cat, zip(*parts, strict=True))
+        lengths = ((labels != IGNORED_LABEL) * torch.arange(1, labels.shape[1] + 1)).amax(1)
+        order = lengths.argsort()
+        batches = [
+            Batch(tokens[rows, :width], labels[rows, :width], 0)
+            for rows in order.split(MICRO_BATCH_ROW_COUNT)
+            for width in [-(-int(lengths[rows].max()) // 4) * 4]
+        ]
+        sums = torch.zeros(len(mix), count_blocks(len(values)) * BLOCK_LENGTH)
+        row_topics, add_clipped_rows = iter(topics[order].tolist()), clipping._add_clipped_rows
+
+        def add_rows_by_topic(_, gradients, errors):
+            for gradient, error in zip(gradients.split(1), errors.split(1), strict=True):
+                add_clipped_rows(sums[next(row_topics)], gradient, error)
+
+        self._model.flat_weights.copy_(values)
+        with patch.object(clipping, "_add_clipped_rows", add_rows_by_topic):
+            self._clipper.compute_clipped_sum(batches, None, damping_threshold)
+        return sums[:, : len(values)] / (row_count * mix[:, None])
+
+    def generate_directions(self, gradients, visits):
+        """Yield each visit, its step with a root mean square of 1 on its blocks, and their mask.
+
+        Clipping a row on a share of the blocks is approximated by scaling its gradient.
+        """
+        count = gradients.shape[1]
+        for part in split_list(visits, max(1, DIRECTION_BATCH_SIZE // count)):
+            totals, masks = torch.empty(len(part), count), []
+            for visit, total in zip(part, totals, strict=True):
+                plan, size, _ = self.plan_visit(visit.site.patient_count, visit.position)
+                masks.append(mask := draw_mask(count, size.block_count))
+                mix = torch.tensor(visit.site.topic_shares) * plan.signal / mask.mean().sqrt()
+                offset = torch.randint(NOISE_POOL_SIZE, ()).item()
+                torch.addmv(self._noise[offset : offset + count], gradients.T, mix, out=total)
+                total.clamp_(-_MAX_ENTRY_DEVIATIONS, _MAX_ENTRY_DEVIATIONS).mul_(mask)
+            self._clipper.precondition_step(totals)
+            for visit, total, mask in zip(part, totals, masks, strict=True):
+                scale = (count * mask.mean()).sqrt() / total.mul_(mask).norm()
+                yield visit, total.mul_(-scale), mask
+
+
+def draw_mask(parameter_count, block_count):
+    """Return 1 for the weights that a visit changes, or a scalar 1 if it changes all."""
+    indices = step_size.draw_block_indices(parameter_count, block_count)
+    if indices is None:
+        return torch.ones(())
+    blocks = torch.zeros(count_blocks(parameter_count)).index_fill_(0, torch.from_numpy(indices), 1)
+    return blocks.repeat_interleave(BLOCK_LENGTH)[:parameter_count]
