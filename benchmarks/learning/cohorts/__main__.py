@@ -1,56 +1,31 @@
-"""Quality against visits and turnarounds, with many concurrent visits."""
+"""Quality against visits and turnarounds, with many concurrent visits in sliding cohorts.
+
+    python -m benchmarks.learning.corpora CORPORA
+    python -m benchmarks.learning.cohorts CORPORA OUTPUT --processes 4 \\
+        "task=text,label rows=16 visits=3300" "system=auto task=text,label rows=16"
+    python -m benchmarks.learning.cohorts.report OUTPUT
+
+An arm assigns comma-separated values to fields of `arm.Arm`. Each combination writes one file of
+JSON lines: the arm, then its scores. Such a run takes about ten minutes on one core.
+
+A turnaround is one download, visit and commit. Learning is measured, with the shipped clipper,
+preconditioner, privacy plans and rounding, and stock PEFT scores the exports. The order of the
+visits is modeled, and no node runs. The models, sites and notes are those of
+`benchmarks.learning.consortium`, with one note for each patient.
+
+The visits that start from one checkpoint share a sample of `rows` rows each, which gives a mean
+clipped gradient for each topic. A visit mixes those by its site's topics, scales them to its batch,
+and gets its own noise, blocks and rounding. A sequential visit has only its own rows, whose
+sampling noise the clamp and the normalization turn into a lower rate. With fewer than 16 rows,
+that favors the cohorts.
+"""
 
 import argparse
-import hashlib
-import json
 import multiprocessing
-import statistics
-import time
 from pathlib import Path
 
-import torch
-import transformers
-
-from benchmarks.learning.cohorts.arm import describe_arm, parse_arms
-from benchmarks.learning.cohorts.problem import Problem
-from benchmarks.learning.cohorts.schedule import Schedule, create_sites
-from benchmarks.learning.cohorts.systems import SYSTEMS
-from parallax_walk.workers.allocator import configure_allocator
-
-# Scores are this share of the visits apart, and at least MIN_SCORE_INTERVAL visits.
-SCORE_GROWTH, MIN_SCORE_INTERVAL = 0.05, 230
-
-
-def generate_lines(arm, corpora_directory):
-    problem, schedule = Problem(arm, corpora_directory), Schedule(arm, create_sites(arm))
-    next_step = 390
-    for values, details, start in SYSTEMS[arm.system](arm, problem, schedule):
-        if (step := schedule.step) >= min(next_step, arm.visits):
-            next_step = step + max(MIN_SCORE_INTERVAL, SCORE_GROWTH * step) * (1 if step > 2500 else 1.7)
-            if arm.lag:
-                details["start_loss"] = round(statistics.mean(problem.score_weights(start)["loss"]), 4)
-            yield {
-                "visits": step,
-                "turnarounds": round(schedule.time, 1),
-                "age": round(schedule.age_sum / step, 1),
-                **problem.score_weights(values),
-                **details,
-                "cpu_s": round(time.process_time()),
-            }
-        if step >= arm.visits:
-            return
-
-
-def measure_arm(job):
-    arm, arguments = job
-    torch.set_num_threads(1)
-    transformers.logging.disable_progress_bar()
-    configure_allocator(1 << 30)
-    digest = hashlib.sha256(describe_arm(arm).encode()).hexdigest()[:10]
-    with (arguments.output_directory / f"{digest}.jsonl").open("w") as file:
-        print(json.dumps(describe_arm(arm)), file=file, flush=True)
-        for line in generate_lines(arm, arguments.corpora_directory):
-            print(json.dumps(line), file=file, flush=True)
+from benchmarks.learning.cohorts.arm import parse_arms
+from benchmarks.learning.cohorts.measurement import measure_arm
 
 
 def main():

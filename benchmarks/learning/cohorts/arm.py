@@ -5,7 +5,9 @@ from typing import NamedTuple
 
 
 class Arm(NamedTuple):
-    system: str = "walk"
+    # "sequential", "auto" for the shipped rule, "prototype" for other rules, or "fedadam".
+    system: str = "sequential"
+    # These five are as in `consortium.run.Run`. With the skew "speed", slow sites own one topic.
     model: str = "pythia"
     corpus: str = "ontologies"
     task: str = "text"
@@ -13,30 +15,40 @@ class Arm(NamedTuple):
     seed: int = 0
     sites: int = 600
     visits: int = 4500
+    # The rows that are computed for each visit. A real visit has several hundred.
     rows: float = 4.0
+    # Consecutive sites of one region in the tour, or 0 for a shuffled tour.
     run_length: int = 1
+    # The first laps, in which the regions take turns whatever `run_length` is.
     mixed_laps: int = 0
+    # The cohorts in progress. 1 is a barrier.
     cohorts: int = 4
-    slow: str = "early"
+    # `training.privacy.sparsity`, or 0 for its default.
+    sparsity: int = 0
+    # A factor on the learning rate. With "auto" it also scales the delay tolerance.
     rate: float = 1.0
+    # The sum of the concurrent visits' rates, in learning rates. 0 selects the default of "auto".
     margin: float = 0.0
+
+    # For "auto": whether the control loop is off, and the multiple of the grid step to which the
+    # starting weights are rounded.
+    open_loop: int = 0
+    coarsening: int = 1
+
+    # For "prototype" and "fedadam". A round of FedAdam starts `min_depth` visits.
     min_depth: int = 1
     max_depth: int = 512
-    ramp: int = 160
+    # The margin starts at `first_margin`, and grows by `margin` in `ramp` steps.
     first_margin: float = 0.0
-    decay: float = 80.0
+    ramp: int = 160
+    # The least threshold of the preconditioner, and a factor on the grid step.
     damping: float = 0.2
-    momentum: float = 0.0
-    horizon: float = 0.0
-    extrapolation: float = 0.0
-    memory: float = 0.0
-    span: float = 0.0
-    filtered: int = 0
     grid: float = 1.0
-    control: float = 0.0
-    phase: int = 0
-    lag: float = 0.0
-    tag: str = ""
+    momentum: float = 0.0
+    # The turnarounds over which the velocity is measured, or 0 for the site's last lap.
+    horizon: float = 0.0
+    # With a `horizon` or FedAdam: the turnarounds of that velocity added to the starting weights.
+    extrapolation: float = 0.0
 
 
 def parse_arms(text):
@@ -50,5 +62,5 @@ def parse_arms(text):
 
 def describe_arm(arm):
     """Return the text from which `parse_arms` creates `arm`."""
-    items = arm._asdict().items()
-    return " ".join(f"{name}={value}" for name, value in items if value != Arm._field_defaults[name])
+    defaults = Arm._field_defaults
+    return " ".join(f"{name}={v}" for name, v in arm._asdict().items() if v != defaults[name])

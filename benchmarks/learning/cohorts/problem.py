@@ -2,13 +2,13 @@
 
 import functools
 import json
-import math
 import tempfile
 from pathlib import Path
 from typing import NamedTuple
 from unittest.mock import patch
 
 import torch
+from msgspec.structs import replace
 from transformers import AutoTokenizer
 
 from benchmarks.learning.cohorts.schedule import split_list
@@ -20,7 +20,7 @@ from benchmarks.learning.consortium.sites import LABELS, QUESTION, create_topic_
 from benchmarks.learning.corpora import load_topics
 from parallax_walk.adapter.export import write_peft_adapter
 from parallax_walk.adapter.update import BLOCK_LENGTH, count_blocks
-from parallax_walk.adapter.weights import Weights
+from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.model.pinning import pin_model
 from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch
 from parallax_walk.training.calibration import measure_noise_tolerance
@@ -55,7 +55,14 @@ def prepare_model(arm, corpora_directory):
     topics = load_largest_topics(arm, corpora_directory)
     texts = [row["text"] for topic in topics for row in topic.training_rows]
     write_small_model(base.name, texts, QUESTION + "".join(LABELS), staging / "model")
-    model, tokenizer = pin_model(str(staging / "model")), AutoTokenizer.from_pretrained(staging / "model")
+    if arm.model == "distilgpt2":
+        # The same function in one kernel, which saves a fifth of the time.
+        path = staging / "model" / "config.json"
+        path.write_text(path.read_text().replace('"gelu_new"', '"gelu_pytorch_tanh"'))
+    model, tokenizer = (
+        pin_model(str(staging / "model")),
+        AutoTokenizer.from_pretrained(staging / "model"),
+    )
     for task in ("text", "label"):
         run = Run(task=task)
         notes = create_topic_notes(run, topics, tokenizer)
@@ -78,6 +85,14 @@ class Problem:
         directory, dtype = prepare_model(arm, corpora_directory), MODELS[arm.model].dtype
         tolerance = json.loads((directory / "tolerance.json").read_text())
         self.training = create_default_training(True, tolerance)
+        if arm.system == "auto":
+            rate = arm.rate * self.training.learning_rate
+            tolerance = arm.margin * rate or arm.rate * self.training.delay_tolerance
+            self.training = replace(
+                self.training, lookahead_depth="auto", learning_rate=rate, delay_tolerance=tolerance
+            )
+        privacy = replace(self.training.privacy, sparsity=arm.sparsity or None)
+        self.training = replace(self.training, privacy=privacy)
         self._model = pin_model(str(directory / "model"), dtype=dtype, seed=arm.seed)
         self.spec = self._model.spec
         self._topic_rows = torch.load(directory / f"{arm.task}.pt")
@@ -88,6 +103,10 @@ class Problem:
         torch.manual_seed(arm.seed)
         self._noise = torch.randn(NOISE_POOL_SIZE + self.spec.parameter_count)
         self.plan_visit = functools.cache(self._plan_visit)
+
+    def create_initial_values(self):
+        weights = create_initial_weights(self.spec, self.training)
+        return torch.from_numpy(weights.values * weights.grid_step).float()
 
     def score_weights(self, values):
         grid_step = EXPORT_GRID_RATIO * self.training.learning_rate
@@ -106,7 +125,7 @@ class Problem:
         size = step_size.select_step_size(self.training, self.spec.parameter_count, plan.signal)
         return Step(plan, size, spent)
 
-    def compute_topic_gradients(self, values, visits, damping_threshold):
+    def _compute_topic_gradients(self, values, visits, damping_threshold):
         """Return unbiased estimates of each topic's mean clipped gradient at `values`.
 
         Rows are divided among the topics as the patients of `visits` are.
@@ -140,12 +159,15 @@ class Problem:
             self._clipper.compute_clipped_sum(batches, None, damping_threshold)
         return sums[:, : len(values)] / (row_count * mix[:, None])
 
-    def generate_directions(self, gradients, visits):
+    def generate_directions(self, values, visits, damping_threshold):
         """Yield each visit, its step with a root mean square of 1 on its blocks, and their mask.
 
         Clipping a row on a share of the blocks is approximated by scaling its gradient.
         """
-        count = gradients.shape[1]
+        if not visits:
+            return
+        gradients = self._compute_topic_gradients(values, visits, damping_threshold)
+        count = len(values)
         for part in split_list(visits, max(1, DIRECTION_BATCH_SIZE // count)):
             totals, masks = torch.empty(len(part), count), []
             for visit, total in zip(part, totals, strict=True):

@@ -29,7 +29,7 @@ class Visit(NamedTuple):
 
 
 def create_sites(arm):
-    """Return the first `arm.sites` sites of the scenario. Their regions alternate."""
+    """Return the first `arm.sites` sites of the scenario, which is repeated if necessary."""
     run = Run(skew="kind" if arm.skew == "speed" else arm.skew, seed=arm.seed)
     network = Network(run)
     corpora = create_site_corpora(run, network.view, [None] * TOPIC_COUNT)
@@ -60,14 +60,17 @@ def create_tour(arm, sites):
 
 
 class Schedule:
-    """The token passes the cohorts in order. It never waits for a slow site."""
+    """The token passes the cohorts in order. It never waits for a slow site.
+
+    Such a site commits with the first cohort after its visit ends, so its update is older.
+    """
 
     def __init__(self, arm, sites):
         self._arm = arm
         first_laps = create_tour(arm._replace(run_length=1), sites) * arm.mixed_laps
         self._tour = itertools.chain(first_laps, itertools.cycle(create_tour(arm, sites)))
         self._cohorts, self._late, self._busy = deque(), [], set()
-        self._positions, self._turn_count = Counter(), 0
+        self._positions = Counter()
         self.step, self.time, self.age_sum = 0, 0.0, 0
 
     def start_visits(self, depth):
@@ -76,7 +79,7 @@ class Schedule:
         count = min(depth - active_count, self._arm.sites - len(self._busy))
         visits = []
         while len(visits) < count:
-            site, self._turn_count = next(self._tour), self._turn_count + 1
+            site = next(self._tour)
             if site.index not in self._busy:
                 step = self.step + active_count + len(visits)
                 visits.append(Visit(site, self._positions[site.index], step))
@@ -92,17 +95,12 @@ class Schedule:
         start_time, start_step, depth, visits = self._cohorts.popleft()
         self.time, ready = max(self.time, start_time + 1), []
         for visit in visits:
-            if visit.site.slowdown <= 1 or self._arm.slow == "none" or depth == 1:
+            if visit.site.slowdown <= 1 or depth == 1:
                 ready.append((start_step, visit))
             else:
-                lap = self._arm.sites if self._arm.slow == "lap" else 0
-                entry = start_time + visit.site.slowdown, self.step + lap, start_step, visit
-                heapq.heappush(self._late, entry)
-        due = [e for e in self._late if e[0] <= self.time + 1e-9 and e[1] <= self.step]
-        if not due and not ready and len(self._late) == self._arm.sites:
-            due, self.time = self._late[:1], max(self.time, self._late[0][0])
-        self._late = sorted(entry for entry in self._late if entry not in due)
-        ready += [entry[2:] for entry in due]
+                heapq.heappush(self._late, (start_time + visit.site.slowdown, start_step, visit))
+        while self._late and self._late[0][0] <= self.time:
+            ready.append(heapq.heappop(self._late)[1:])
         for start_step, visit in ready:
             self._busy.remove(visit.site.index)
             self.step, self.age_sum = self.step + 1, self.age_sum + self.step - start_step

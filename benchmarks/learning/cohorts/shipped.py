@@ -1,0 +1,72 @@
+"""The walk under `lookahead_depth=auto`, with the shipped depth, rule and control loop."""
+
+import math
+
+import numpy as np
+import torch
+
+from parallax_walk.adapter.update import BLOCK_LENGTH, gather_blocks, scatter_blocks
+from parallax_walk.config.model import LOOKAHEAD_RATE_SHARE
+from parallax_walk.training import momentum
+from parallax_walk.training.depth_control import DepthControl, Origin, add_overshoot
+from parallax_walk.training.privacy import step_size
+from parallax_walk.training.rounding import round_change
+from parallax_walk.training.trainer import VisitRequest
+from parallax_walk.training.update_limit import check_update, compute_norm_limit
+
+
+def run_auto(arm, problem, schedule):
+    values, training = problem.create_initial_values(), problem.training
+    control, checkpoints, results = DepthControl(), {}, {}
+    while True:
+        step, origin = schedule.step, Origin(0, 0, control.depth_level)
+        # This is 1 more than `get_lookahead_depth`, without the engine's limit.
+        depth = int(training.get_tolerated_visit_count(step) * 2**control.depth_level)
+        depth = min(arm.sites, max(2, depth))
+        start = values
+        if arm.coarsening > 1:
+            grid_step = step_size.get_grid_step(training, len(values), step)
+            grid_step *= arm.coarsening * LOOKAHEAD_RATE_SHARE
+            start = (values / grid_step).round() * grid_step
+        visits = schedule.start_visits(depth)
+        threshold = step_size.get_damping_threshold(step, momentum.MIN_DAMPING_THRESHOLD)
+        for visit, direction, mask in problem.generate_directions(start, visits, threshold):
+            arguments = start.numpy(), 1.0, training, visit.step, visit.position, math.inf
+            request = VisitRequest(*arguments, age=visit.step - step, origin=origin)
+            indices = mask[::BLOCK_LENGTH].nonzero()[:, 0].numpy() if mask.dim() else None
+            previous = checkpoints.get(visit.site.index)
+            checkpoints[visit.site.index] = momentum.create_checkpoint(request)
+            results[visit] = run_visit(problem, visit, request, previous, direction, indices)
+        values = values.clone()
+        for visit in schedule.commit_cohort():
+            change, overshoot, age = results.pop(visit)
+            values.add_(change)
+            if not arm.open_loop:
+                control = add_overshoot(control, overshoot, age)
+        yield (
+            values,
+            {
+                "depth": depth,
+                "overshoot": round(control.mean_overshoot, 2),
+                "gain": round(2**control.depth_level, 2),
+            },
+        )
+
+
+def run_visit(problem, visit, request, previous, direction, indices):
+    """Do what `PrivateTrainer.run_visit` does with a direction. Return the dense change."""
+    training, count, step, age = request.settings, len(direction), request.step, request.age
+    plan, size, _ = problem.plan_visit(visit.site.patient_count, visit.position)
+    rule = momentum.plan_rule(problem.spec, request, previous, indices, plan.signal)
+    rate = size.rate * step_size.get_rate_factor(training, count, step, plan.signal, age)
+    if indices is not None:
+        direction = torch.from_numpy(gather_blocks(direction.numpy(), indices))
+    overshoot = rule.finish_change(direction.mul_(rate * rule.rate_share))
+    grid_step = rule.rate_share * step_size.get_grid_step(training, count, step)
+    update = round_change(direction, grid_step, indices)
+    check_update(update, compute_norm_limit(training, count, step, 1, age))
+    change = update.deltas * np.float32(grid_step)
+    if indices is not None:
+        blocks, change = change, np.zeros(count, np.float32)
+        scatter_blocks(change, indices, blocks)
+    return torch.from_numpy(change), overshoot, age
