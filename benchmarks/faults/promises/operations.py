@@ -23,8 +23,8 @@ MIN_LEARNED_UPDATE_COUNT = 60
 DAMAGE_PAUSE_TIMEOUT_S = 25.0
 # Steps that are fast, and large enough that the tiny model has a gain to lose.
 PRIVATE_SETTINGS = ("training.privacy.expected_batch_size=64", "training.learning_rate=0.01")
-# With the rate above, the depth of "auto" rises by 1 in every 46 steps at first.
-DELAY_TOLERANCE = 0.035
+# With the rate above, the depth of "auto" starts at 0, and is 4 after 160 steps.
+DELAY_TOLERANCE = 0.015
 LOOKAHEAD_DEPTHS = (0, 1, 4, 16)
 
 

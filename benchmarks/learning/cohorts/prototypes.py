@@ -1,4 +1,4 @@
-"""Rules that the product does not have. Without a margin, `run_prototype` is the sequential walk."""
+"""Rules that the product does not have. Without a margin, a prototype is the sequential walk."""
 
 import itertools
 import math

@@ -20,9 +20,7 @@ def run_auto(arm, problem, schedule):
     control, checkpoints, results = DepthControl(), {}, {}
     while True:
         step, origin = schedule.step, Origin(0, 0, control.depth_level)
-        # This is 1 more than `get_lookahead_depth`, without the engine's limit.
-        depth = int(training.get_tolerated_visit_count(step) * 2**control.depth_level)
-        depth = min(arm.sites, max(2, depth))
+        depth = min(arm.sites, 1 + training.get_lookahead_depth(step, control.depth_level))
         start = values
         if arm.coarsening > 1:
             grid_step = step_size.get_grid_step(training, len(values), step)

@@ -4,8 +4,8 @@
         "order=shuffled" "walk.policy=sweep training.privacy.expected_batch_size=256,1024"
     python -m benchmarks.learning.consortium.report OUTPUT
 
-"system=lookahead", "system=fedadam" and "system=fedbuff" select the other systems. Their modules
-describe how their time is modeled.
+"system=fedadam" and "system=fedbuff" select the other systems, whose module describes how their
+time is modeled. `benchmarks.learning.cohorts` measures lookahead.
 
 An arm assigns comma-separated values to fields of `run.Run` or to settings, and each combination
 writes one file of JSON lines: the run, then its checkpoints. With PYTHONPATH set to the `src` of

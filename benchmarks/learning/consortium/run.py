@@ -26,8 +26,6 @@ class Run(NamedTuple):
     tokens: int = 32
     # The patients that a step reads for every 256 of its batch. 0 selects the model's default.
     patients: int = 0
-    # For lookahead: the delay tolerance over the learning rate. 0 selects the default.
-    margin: float = 0.0
     # For averaging: the results in one server step, and the clients in progress for each of them.
     clients: int = 32
     concurrency: float = 1.25

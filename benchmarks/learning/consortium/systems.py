@@ -4,7 +4,6 @@ import itertools
 from functools import partial
 
 from benchmarks.learning.consortium.federated import run_federated
-from benchmarks.learning.consortium.lookahead import run_lookahead
 from benchmarks.learning.consortium.progress import Progress
 from benchmarks.learning.consortium.routes import ORDERS
 from parallax_walk.adapter.update import apply_update
@@ -32,7 +31,6 @@ def run_walk(environment):
 
 SYSTEMS = {
     "walk": run_walk,
-    "lookahead": run_lookahead,
     "fedadam": partial(run_federated, is_buffered=False),
     "fedbuff": partial(run_federated, is_buffered=True),
 }

@@ -77,7 +77,7 @@ class Site:
         """The tokens of all full batches so far, padding included."""
         return self._trainer._steps.token_count
 
-    def run_visit(self, settings, weights, step, **request_fields):
+    def run_visit(self, settings, weights, step):
         """Return the update for `weights`, and the modeled seconds of its computation."""
         first_token_count, training = self.token_count, settings.training
         self._trainer.prepare_visit(training, self._position, settings.walk.visit_deadline_s)
@@ -88,7 +88,6 @@ class Site:
             step,
             self._position,
             math.inf,
-            **request_fields,
         )
         update, record, contribution = self._trainer.run_visit(request, PassTimer())
         self._position += record.step_count

@@ -18,9 +18,12 @@ _PRIVATE_DECAY_STEP_COUNT = 80
 MAX_LOOKAHEAD_DEPTH = 4096
 # The delay tolerance holds up to this batch size, which is the default.
 _CALIBRATED_BATCH_SIZE = 512
-# A new adapter tolerates little delay, so "auto" starts at depth 0. In this many steps it adds at
-# most the sites that the delay tolerance allows at the full rate.
-_DEPTH_RAMP_STEP_COUNT = 160
+# A new adapter tolerates less delay, so "auto" starts with this share of the delay tolerance, and
+# has all of it after this many steps.
+_FIRST_TOLERANCE_SHARE, _DEPTH_RAMP_STEP_COUNT = 0.6, 160
+# An early visit of "auto" takes this share of the rate, and momentum supplies the rest. It is a
+# power of two, so that the grid of either rate is a multiple of the other.
+LOOKAHEAD_RATE_SHARE = 0.5
 DEFAULT_TEMPLATE_DATE = date(2027, 1, 1)
 
 LookaheadDepth = int | Literal["auto"]
@@ -133,9 +136,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     privacy: PrivacySettings = PrivacySettings()
     # The upcoming sites that train on an ancestor of the token while they wait. It multiplies the
     # updates per hour, and is off so that a visit starts from exactly its parent's weights. Set
-    # "auto" when time matters: the depth then rises as the rate falls, and the walk learns about
-    # nine times as fast. A fixed depth lowers the rate instead.
-    # See journal/automatic-depth.md.
+    # "auto" when time matters: the depth then rises as the rate falls, and the walk learns plain
+    # text over 20 times as fast. A fixed depth lowers the rate instead.
+    # See journal/lookahead-momentum.md.
     lookahead_depth: LookaheadDepth = 0
     # The largest sum of the rates of concurrent visits. The depth of "auto" follows from it, and
     # its default from noise_tolerance.
@@ -202,18 +205,28 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         decay = math.sqrt(1 + max(0, step - self.warmup_steps) / _PRIVATE_DECAY_STEP_COUNT)
         return min(self.get_schedule_factor(step), 1 / decay)
 
-    def get_lookahead_depth(self, step: int) -> int:
-        """Return how many sites may train besides the holder. It never falls as `step` rises."""
+    def get_lookahead_depth(self, step: int, depth_level: float = 0.0) -> int:
+        """Return how many sites may train besides the holder. It never falls as `step` rises.
+
+        A negative `depth_level` of the control loop lowers that of "auto", but not to 0.
+        """
         if self.lookahead_depth != "auto":
             return self.lookahead_depth
+        count = self.get_tolerated_visit_count(step)
+        count = max(min(2, count), count * 2**depth_level)
+        return int(min(MAX_LOOKAHEAD_DEPTH, max(0, count - 1)))
+
+    def get_tolerated_visit_count(self, step: int) -> float:
+        """Return the number of concurrent visits whose rates add up to the delay tolerance."""
         factor = self.get_private_schedule_factor(max(step, self.warmup_steps))
         # More steps, or a larger batch, move the weights further along the gradient.
         batch_ratio = max(1.0, self.privacy.expected_batch_size / _CALIBRATED_BATCH_SIZE)
         visit_rate = self.learning_rate * self.steps_per_visit * batch_ratio
         # A model that was not measured is assumed to tolerate the learning rate alone.
         margin = (self.delay_tolerance or self.learning_rate) / visit_rate
-        depth = min(margin / factor - 1, margin * step / _DEPTH_RAMP_STEP_COUNT)
-        return int(min(MAX_LOOKAHEAD_DEPTH, max(0, depth)))
+        progress = min(1.0, step / _DEPTH_RAMP_STEP_COUNT)
+        margin *= _FIRST_TOLERANCE_SHARE + (1 - _FIRST_TOLERANCE_SHARE) * progress
+        return margin / (LOOKAHEAD_RATE_SHARE * factor)
 
     def get_age_factor(self, age: int) -> float:
         """Return the largest factor on the learning rate for a gradient `age` updates old."""

@@ -12,8 +12,8 @@ _PLAIN_RATE_SHARE = 1 / 40
 # adapter, whose product then grows with its square. See journal/signal-per-epsilon.md.
 _MAX_PRIVATE_RATE = 1 / 100
 # The delay tolerance as a multiple of the private rate. It relies on the preconditioner, without
-# which some models oscillate at half of it. See journal/automatic-depth.md.
-_DELAY_MARGIN = 4
+# which some models oscillate at less than half of it. See journal/lookahead-momentum.md.
+_DELAY_MARGIN = 5
 _DEFAULT_PRIVACY = PrivacySettings(expected_batch_size=512, target_step_s=5.0, paced_days=30.0)
 _TUNED_NAMES = (
     "steps_per_visit",

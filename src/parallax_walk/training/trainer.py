@@ -10,6 +10,7 @@ from parallax_walk.errors import WorkerError
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import Visit
 from parallax_walk.training.contribution import Contribution
+from parallax_walk.training.depth_control import Origin
 from parallax_walk.training.padding import PassTimer
 from parallax_walk.training.privacy.plan import get_public_count
 from parallax_walk.training.update import DeltasCallback
@@ -31,6 +32,8 @@ class VisitRequest(NamedTuple):
     age: int = 0
     # Whether a private visit is charged once its update is complete, and not during its passes.
     defers_charge: bool = False
+    # Given for an early visit.
+    origin: Origin | None = None
 
     def has_time_for_step(self, previous_start: float) -> bool:
         """Return whether a step as long as the one that began at `previous_start` would fit."""

@@ -1,0 +1,121 @@
+"""The rule of a private visit under `lookahead_depth=auto`. See journal/lookahead-momentum.md.
+
+Concurrent steps overshoot in steep directions unless their rates are low, and a low rate learns
+slowly in flat ones. A visit therefore takes a share of the rate, and adds a share of the token's
+mean change per update since the site's previous visit. Both checkpoints are public, so this spends
+no budget, and it needs no further download.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from parallax_walk.adapter.update import gather_blocks
+from parallax_walk.adapter.weights import IntegerArray, create_initial_weights
+from parallax_walk.config.model import LOOKAHEAD_RATE_SHARE, ModelSpec
+from parallax_walk.training.privacy import step_size
+from parallax_walk.training.trainer import VisitRequest
+
+MOMENTUM = 0.55
+# Stale gradients need more damping of steep directions than `step_size.MIN_DAMPING_THRESHOLD`.
+MIN_DAMPING_THRESHOLD = 0.07
+# The largest norm of the momentum term, as a share of that of the site's own step. Their sum is
+# then within `update_limit.compute_norm_limit`, which allows for the full rate.
+_MAX_MOMENTUM_RATIO = 0.5
+# A weaker signal counts as this one, so that its noise is not amplified.
+_MIN_SIGNAL = 256
+# The noise tolerance that is assumed for a model that was not measured, in learning rates.
+_DEFAULT_TOLERANCE_RATIO = 5
+
+
+class Checkpoint(NamedTuple):
+    """The weights on which a visit trained."""
+
+    values: IntegerArray
+    grid_step: float
+    update_count: int
+    # The generation and the rollback serial. A displacement across a change of either is not
+    # the result of updates, and must not be repeated.
+    history: tuple[int, int]
+
+
+class VisitRule(NamedTuple):
+    damping_threshold: float
+    # The factor on the rate and on the grid step.
+    rate_share: float = 1.0
+    # The change of the visit's blocks since the site's previous visit.
+    displacement: NDArray[np.float32] | None = None
+    # The multiple of `displacement` that the update repeats.
+    repeated_share: float = 0.0
+    # The product of a unit direction and `displacement` that is an overshoot of -1.
+    overshoot_unit: float = 1.0
+
+    def finish_change(self, change: torch.Tensor) -> float:
+        """Add the momentum term to `change` in place, and return the overshoot.
+
+        The overshoot is the site's mean clipped gradient along `displacement`, in noise
+        tolerances. It is negative while the loss falls along the token's path. If the weights
+        oscillate, it grows with the loss that the oscillation costs.
+        """
+        if self.displacement is None:
+            return 0.0
+        displacement = torch.from_numpy(self.displacement).to(change.device)
+        change_norm, distance = change.norm().item(), displacement.norm().item()
+        if not change_norm or not distance:
+            return 0.0
+        product = change.dot(displacement).item() * math.sqrt(len(change)) / change_norm
+        max_share = _MAX_MOMENTUM_RATIO * change_norm / distance
+        change.add_(displacement, alpha=min(self.repeated_share, max_share))
+        return -product / self.overshoot_unit
+
+
+def create_checkpoint(request: VisitRequest) -> Checkpoint | None:
+    """Return None unless `request` is an early visit of `auto`. `values` are not copied."""
+    if request.origin is None or request.settings.lookahead_depth != "auto":
+        return None
+    history = request.origin.generation, request.origin.rollback_serial
+    return Checkpoint(request.values, request.grid_step, request.step - request.age, history)
+
+
+def plan_rule(
+    model: ModelSpec,
+    request: VisitRequest,
+    previous: Checkpoint | None,
+    block_indices: IntegerArray | None,
+    signal: float,
+) -> VisitRule:
+    """`previous` is the checkpoint of the site's last visit, and `signal` its batch over noise."""
+    current, settings = create_checkpoint(request), request.settings
+    if current is None or request.origin is None:
+        return VisitRule(step_size.get_damping_threshold(request.step))
+    threshold = step_size.get_damping_threshold(request.step, MIN_DAMPING_THRESHOLD)
+    rule = VisitRule(threshold, LOOKAHEAD_RATE_SHARE)
+    if previous is not None and previous.history == current.history:
+        lap_length = max(current.update_count - previous.update_count, request.age + 1)
+        if lap_length <= LOOKAHEAD_RATE_SHARE * settings.get_tolerated_visit_count(request.step):
+            # All sites together are within the delay tolerance at the full rate.
+            rule = rule._replace(rate_share=1.0)
+        else:
+            momentum = MOMENTUM * 2**request.origin.depth_level
+            sparsity = step_size.get_sparsity(settings, model.parameter_count)
+            rule = rule._replace(repeated_share=momentum * sparsity / lap_length)
+    elif request.data_position == request.origin.rollback_serial == 0:
+        # A first visit only measures. Repeating the walk's first steps would amplify their noise.
+        initial = create_initial_weights(model, settings)
+        previous = current._replace(values=initial.values, grid_step=initial.grid_step)
+    else:
+        return rule
+    displacement = _read_blocks(current, block_indices) - _read_blocks(previous, block_indices)
+    tolerance = settings.noise_tolerance or _DEFAULT_TOLERANCE_RATIO * settings.learning_rate
+    unit = max(_MIN_SIGNAL, signal) * tolerance * math.sqrt(displacement.size / current.values.size)
+    return rule._replace(displacement=displacement, overshoot_unit=unit)
+
+
+def _read_blocks(checkpoint: Checkpoint, block_indices: IntegerArray | None) -> NDArray[np.float32]:
+    values = checkpoint.values
+    if block_indices is not None:
+        values = gather_blocks(values, block_indices)
+    return np.multiply(values, checkpoint.grid_step, dtype=np.float32)
