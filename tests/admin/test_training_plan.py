@@ -42,7 +42,7 @@ def test_init_sets_the_delay_tolerance_that_an_automatic_depth_follows(authority
     assert "training.lookahead_depth=auto" in run_command(*INIT_COMMAND)["lookahead"]
     run_command("consortium", "set", "training.lookahead_depth=auto")
     training = Authority(authority).load_manifest().training
-    assert training.delay_tolerance == 4 * training.learning_rate
+    assert training.delay_tolerance == 5 * training.learning_rate
     assert training.get_lookahead_depth(0) < training.get_lookahead_depth(1000)
     with pytest.raises(ConfigurationError, match="auto needs"):
         run_command("consortium", "set", "training.privacy.enabled=false")

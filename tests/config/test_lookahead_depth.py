@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin.changes import create_initial_settings
-from parallax_walk.config.model import TrainingSettings
+from parallax_walk.config.model import LOOKAHEAD_RATE_SHARE, TrainingSettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.training.privacy.step_size import get_grid_step, get_rate_factor
 
@@ -19,16 +19,23 @@ def test_depth_only_rises_and_keeps_the_rates_within_the_tolerance(schedule):
     settings = replace(AUTO, **schedule)
     depths = [settings.get_lookahead_depth(step) for step in STEPS]
     assert depths == sorted(depths)
-    assert (depths[0], depths[-1]) == (0, 46)
+    assert depths[0] < 4 and depths[-1] in (93, 94)
     for step, depth in zip(STEPS, depths, strict=True):
         rate = settings.learning_rate * get_rate_factor(settings, 1000, step, 256, depth)
-        assert (depth + 1) * rate <= settings.delay_tolerance * 1.000001
+        assert (depth + 1) * LOOKAHEAD_RATE_SHARE * rate <= settings.delay_tolerance * 1.000001
 
 
-def test_default_depth_adds_one_site_in_40_steps_until_the_tolerance_limits_it():
+def test_default_starts_with_six_visits_and_follows_the_rate():
     settings = create_initial_settings(["training.lookahead_depth=auto"], 0.05).training
-    steps = (0, 39, 40, 200, 320, 600, 1200, 3100)
-    assert [settings.get_lookahead_depth(step) for step in steps] == [0, 0, 1, 5, 7, 10, 15, 24]
+    counts = [settings.get_tolerated_visit_count(step) for step in (0, 240, 1200, 3920, 49_920)]
+    assert counts == pytest.approx([6, 20, 40, 70.7, 250], rel=0.001)
+    assert settings.get_lookahead_depth(250) == 19
+
+
+def test_control_level_lowers_only_an_automatic_depth_and_never_to_zero():
+    assert [AUTO.get_lookahead_depth(1250, level) for level in (0, -1, -2, -8)] == [23, 11, 5, 1]
+    assert replace(AUTO, learning_rate=0.02).get_lookahead_depth(0, -8) == 0
+    assert replace(AUTO, lookahead_depth=8).get_lookahead_depth(1250, -2) == 8
 
 
 def test_given_rate_keeps_the_default_tolerance():
@@ -38,7 +45,7 @@ def test_given_rate_keeps_the_default_tolerance():
 
 
 def test_rate_above_the_tolerance_starts_sequentially():
-    settings = replace(AUTO, learning_rate=0.01)
+    settings = replace(AUTO, learning_rate=0.02)
     assert settings.get_lookahead_depth(300) == 0
     assert settings.get_lookahead_depth(10_000) > 0
 
@@ -46,10 +53,10 @@ def test_rate_above_the_tolerance_starts_sequentially():
 def test_more_steps_and_larger_batches_lower_the_depth_and_smaller_batches_do_not_raise_it():
     def get_depth(step_count, batch_size):
         privacy = replace(AUTO.privacy, expected_batch_size=batch_size)
-        return replace(AUTO, steps_per_visit=step_count, privacy=privacy).get_lookahead_depth(1300)
+        return replace(AUTO, steps_per_visit=step_count, privacy=privacy).get_lookahead_depth(1250)
 
-    assert get_depth(1, 512) == get_depth(1, 1) == 11
-    assert get_depth(4, 512) == get_depth(1, 2048) == 2
+    assert get_depth(1, 512) == get_depth(1, 1) == 23
+    assert get_depth(4, 512) == get_depth(1, 2048) == 5
 
 
 def test_automatic_depth_keeps_the_grid_of_the_sequential_walk():

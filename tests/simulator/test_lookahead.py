@@ -48,7 +48,7 @@ def test_automatic_depth_rises_as_the_rate_falls():
     while simulation.checker.chosen[-1].step < 70:
         simulation.loop.run_for(0.1)
     assert max(ancestor.max_age for ancestor in list_ancestors(simulation, 10)) == 1
-    while simulation.checker.chosen[-1].step < 120:
+    while simulation.checker.chosen[-1].step < 160:
         simulation.loop.run_for(1)
     assert measure_update_rate(simulation) > 3.4 * first_rate
     # A site that receives two diffs at once starts on the newer weights.
@@ -87,7 +87,7 @@ def test_work_on_a_discarded_ancestor_is_dropped():
         [
             site
             for site in range(16)
-            if engines[site].replica.latest.chain.tail.slot >= ancestor.slot
+            if site != upcoming and engines[site].replica.latest.chain.tail.slot >= ancestor.slot
         ]
     )
     simulation.loop.run_for(0.05)

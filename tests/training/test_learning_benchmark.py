@@ -8,6 +8,7 @@ import pytest
 import transformers
 from tokenizers import ByteLevelBPETokenizer
 
+from benchmarks.learning.cohorts import arm, measurement, problem
 from benchmarks.learning.consortium import base_model, report
 from benchmarks.learning.consortium.environment import TOPIC_COUNT, Environment
 from benchmarks.learning.consortium.measurement import generate_lines
@@ -57,3 +58,12 @@ def test_short_walk_is_scored_charged_and_reported(corpora_directory, tmp_path, 
     assert group.describe_results(None).startswith("seeds=1 loss=")
     if task == "text":
         assert sum(last["loss"]) < sum(first["loss"])
+
+
+def test_cohorts_learn_with_the_shipped_rule(corpora_directory, monkeypatch):
+    monkeypatch.setattr(problem, "NOISE_POOL_SIZE", 1 << 16)
+    monkeypatch.setattr(measurement, "SCORE_INTERVALS", (4, 4))
+    [run] = arm.parse_arms("system=auto model=test sites=16 visits=40 rows=2")
+    first, *_, last = measurement.generate_lines(run, corpora_directory)
+    assert last["turnarounds"] < last["visits"] / 4
+    assert sum(last["loss"]) < sum(first["loss"])

@@ -16,6 +16,7 @@ from parallax_walk.evaluation.types import EvaluationTask
 from parallax_walk.protocol.versions import Measurement
 from parallax_walk.storage.store import Store
 from parallax_walk.training.contribution import Contribution
+from parallax_walk.training.depth_control import Origin
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 
 T = TypeVar("T")
@@ -80,6 +81,7 @@ class Trainer(Protocol):
         callback: Callable[[TrainedUpdate | ParallaxError], None],
         report_deltas: DeltasCallback | None = None,
         age: int = 0,
+        origin: Origin | None = None,
     ) -> None:
         """Train one visit from `weights`, cancelling any visit that is still running.
 

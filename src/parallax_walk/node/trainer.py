@@ -17,6 +17,7 @@ from parallax_walk.node.consent import Consent
 from parallax_walk.node.removal_monitor import RemovalMonitor
 from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.training.contribution import BudgetStatus, Contribution
+from parallax_walk.training.depth_control import Origin
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.trainer_client import TrainerClient, VisitCallback
 
@@ -166,6 +167,7 @@ class WorkerTrainer:
         callback: VisitCallback,
         report_deltas: DeltasCallback | None = None,
         age: int = 0,
+        origin: Origin | None = None,
     ) -> None:
         self._client.cancel_visit()
         if self._private_visit is not None:
@@ -190,7 +192,7 @@ class WorkerTrainer:
             if report is not None:
                 report = partial(self._scheduler.invoke_callback, report)
             self._client.start_visit(
-                weights, settings, step, data_position, deadline_s, finish, report, age
+                weights, settings, step, data_position, deadline_s, finish, report, age, origin
             )
 
         def finish_private_visit(result: TrainedUpdate | ParallaxError) -> None:

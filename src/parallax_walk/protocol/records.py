@@ -103,6 +103,8 @@ class Visit(Extensible, frozen=True):
     ancestor: Ancestor | None = None
     # The cryptographic hash of an early visit's diff, whose result may have a linear hash.
     diff_hash: bytes | None = None
+    # The evidence for `training.depth_control`.
+    overshoot: float = 0.0
 
 
 class KeptElection(Extensible, frozen=True):
@@ -219,6 +221,9 @@ class Payload(Extensible, frozen=True):
     learner: int | None = None
     # The `walk_time_ms` of the record that closed the previous term.
     term_start_ms: int = 0
+    # The state of `training.depth_control`.
+    mean_overshoot: float = 0.0
+    depth_level: float = 0.0
 
     def get_identity(self) -> Hashable:
         return Payload

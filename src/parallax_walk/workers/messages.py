@@ -19,6 +19,7 @@ from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.protocol.records import Visit
 from parallax_walk.protocol.versions import Measurement
 from parallax_walk.training.contribution import Contribution
+from parallax_walk.training.depth_control import Origin
 from parallax_walk.workers.weight_buffer import SharedUpdate, SharedWeights
 
 Role = Literal["trainer", "inference"]
@@ -67,6 +68,7 @@ class Train(Message, frozen=True):
     data_position: int
     deadline: float
     age: int = 0
+    origin: Origin | None = None
 
 
 class Rounded(Message, frozen=True):

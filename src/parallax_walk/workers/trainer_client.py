@@ -15,6 +15,7 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import MachineFaultError, ParallaxError, WorkerError
 from parallax_walk.training.contribution import Contribution
+from parallax_walk.training.depth_control import Origin
 from parallax_walk.training.padding import DEADLINE_GRACE_S
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.connection import WorkerConnection
@@ -130,6 +131,7 @@ class TrainerClient:
         callback: VisitCallback,
         report_deltas: DeltasCallback | None = None,
         age: int = 0,
+        origin: Origin | None = None,
     ) -> None:
         """Run the visit that follows `step`, for at most `deadline_s`, in place of any other."""
         self.cancel_visit()
@@ -142,7 +144,9 @@ class TrainerClient:
         else:
             deadline = time.monotonic() + deadline_s
             runner.start_visit(
-                PendingVisit(weights, settings, step, data_position, deadline, report_deltas, age)
+                PendingVisit(
+                    weights, settings, step, data_position, deadline, report_deltas, age, origin
+                )
             )
             self._callback, self._visit_privacy, self._prepared = callback, settings.privacy, None
             self._watchdog = loop.call_later(

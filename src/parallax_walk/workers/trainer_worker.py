@@ -121,6 +121,7 @@ class TrainerWorker:
             is_loaded=True,
             report_deltas=self._report_deltas,
             age=message.age,
+            origin=message.origin,
         )
         try:
             if request.settings.privacy.enabled:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from parallax_walk.adapter.update import ChangedPages
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import TrainingSettings
+from parallax_walk.training.depth_control import Origin
 from parallax_walk.training.update import DeltasCallback
 from parallax_walk.workers.connection import WorkerConnection
 from parallax_walk.workers.messages import Cancel, Load, Rounded, Train
@@ -29,6 +30,7 @@ class PendingVisit:
     deadline: float
     report_deltas: DeltasCallback | None
     age: int
+    origin: Origin | None
     is_sent: bool = False
 
 
@@ -108,6 +110,12 @@ class VisitRunner:
         logger.info("training_started", extra={"fields": {"data_position": visit.data_position}})
         self.connection.send(
             Train(
-                shared, visit.settings, visit.step, visit.data_position, visit.deadline, visit.age
+                shared,
+                visit.settings,
+                visit.step,
+                visit.data_position,
+                visit.deadline,
+                visit.age,
+                visit.origin,
             )
         )

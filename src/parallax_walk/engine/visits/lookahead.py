@@ -21,6 +21,7 @@ from parallax_walk.errors import MachineFaultError, ParallaxError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.forks import is_ancestor
 from parallax_walk.protocol.records import Ancestor, Record
+from parallax_walk.training.depth_control import Origin
 from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.walk.bounds import get_max_delay_updates
 from parallax_walk.walk.state import get_data_position
@@ -174,6 +175,7 @@ class Lookahead:
             position,
             lambda result: self._finish_visit(visit, check_result(manifest, step, max_age, result)),
             age=max_age,
+            origin=Origin(record.generation, record.rollback_serial, record.depth_level),
         )
         context.log_event(events.EarlyVisitStarted(step=record.step, max_age=max_age))
 

@@ -20,6 +20,7 @@ from parallax_walk.protocol.records import (
     Visit,
 )
 from parallax_walk.protocol.reservation_table import select_batch_id
+from parallax_walk.training.depth_control import DepthControl, add_overshoot
 from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
 from parallax_walk.walk.view import UNSTABLE_DELAY_S
 
@@ -139,4 +140,7 @@ def _update_estimates(parent: Record, visit: Visit) -> dict[str, Any]:
     if visit.held_out_loss is not None and math.isfinite(visit.held_out_loss):
         weight = max(LOSS_SMOOTHING, 1 / (parent.update_count + 1))
         loss = visit.held_out_loss if loss is None else loss + weight * (visit.held_out_loss - loss)
-    return {"typical_visit_ms": typical_ms, "recent_loss": loss}
+    age = visit.ancestor.max_age if visit.ancestor else 0
+    control = DepthControl(parent.mean_overshoot, parent.depth_level)
+    control = add_overshoot(control, visit.overshoot, age)
+    return {"typical_visit_ms": typical_ms, "recent_loss": loss, **control._asdict()}

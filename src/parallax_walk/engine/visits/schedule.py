@@ -47,10 +47,15 @@ class Schedule:
 
     @property
     def depth(self) -> int:
-        """The manifest's depth, or less at first and for few members. Pacing can make it 0."""
+        """The manifest's depth, or less at first, for few members or after an overshoot.
+
+        Pacing can make it 0.
+        """
+        record, training = self.record, self._context.manifest.training
+        depth = training.get_lookahead_depth(record.update_count, record.depth_level)
         member_count = len(self._context.topology.static_view.members)
-        ramp_depth = MAX_INITIAL_DEPTH + self.record.update_count
-        return self.pace.limit_depth(min(self._max_depth, member_count - 1, ramp_depth))
+        ramp_depth = MAX_INITIAL_DEPTH + record.update_count
+        return self.pace.limit_depth(min(depth, member_count - 1, ramp_depth))
 
     @property
     def max_start_age(self) -> int:

@@ -21,8 +21,8 @@ LOOKAHEAD_DEPTHS: tuple[LookaheadDepth, ...] = (*range(25), *("auto",) * 14)
 # Schedules with every kind of fault and any size have lookahead more often, and some a deep one.
 LOOKAHEAD_PROBABILITY, MIXED_LOOKAHEAD_PROBABILITY, DEEP_PROBABILITY = 0.25, 0.5, 0.05
 DEEP_DEPTHS, DEEP_SITE_COUNTS = (32, 64, 256), range(28, 45)
-# With the default rate and steps, "auto" adds a site in every 40, 8 or 2 steps.
-DELAY_TOLERANCES = (0.016, 0.08, 0.32)
+# With the default rate and steps, "auto" starts at a depth of 0, 3 or 23.
+DELAY_TOLERANCES = (0.0047, 0.016, 0.08)
 # In bytes. 600 sites have a manifest of about 300 kB, and 2,000 sites one of 1 MB.
 LARGE_MANIFEST_SIZE = 300_000
 MANIFEST_SIZES = (0, 0, 30_000, LARGE_MANIFEST_SIZE, 1_000_000)

@@ -16,6 +16,7 @@ from parallax_walk.testbed.simulator.budgets import SimulatedBudgets, create_mec
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.machine import Machine
 from parallax_walk.testbed.simulator.world import World
+from parallax_walk.training.depth_control import Origin
 from parallax_walk.training.privacy.history import Mechanism
 from parallax_walk.training.privacy.plan import compute_step_allowance
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
@@ -87,6 +88,7 @@ class SimulatedTrainer:
         callback: VisitCallback,
         report_deltas: DeltasCallback | None = None,
         age: int = 0,
+        origin: Origin | None = None,
     ) -> None:
         if self._machine.crashes_on_token:
             self._host.crash(self._random.uniform(0.1, 1.5))

@@ -83,9 +83,9 @@ def get_rate_factor(
     return min(factor, max(settings.get_age_factor(age), min_factor))
 
 
-def get_damping_threshold(step: int) -> float:
+def get_damping_threshold(step: int, minimum: float = MIN_DAMPING_THRESHOLD) -> float:
     """Return the curvature, as a multiple of the mean, above which a direction is damped."""
-    return max(MIN_DAMPING_THRESHOLD, _FIRST_DAMPING_THRESHOLD / (1 + step))
+    return max(minimum, _FIRST_DAMPING_THRESHOLD / (1 + step))
 
 
 def _get_grid_level(settings: TrainingSettings, parameter_count: int, step: int) -> float:

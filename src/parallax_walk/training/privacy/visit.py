@@ -16,6 +16,7 @@ from parallax_walk.errors import PrivacyBudgetError, WorkerError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import Visit
+from parallax_walk.training import momentum
 from parallax_walk.training.padding import DEADLINE_GRACE_S, PassTimer
 from parallax_walk.training.privacy import step_size
 from parallax_walk.training.privacy.accountant import create_filter
@@ -88,6 +89,7 @@ class PrivateTrainer:
         self._settings = TrainingSettings()
         self._committed_visit_count = 0
         self._plan: VisitPlan | None = None
+        self._checkpoint: momentum.Checkpoint | None = None
         self._executor = ThreadPoolExecutor(1, "charge")
         # The first job starts the thread, which would delay the first visit.
         self._executor.submit(lambda: None)
@@ -127,14 +129,16 @@ class PrivateTrainer:
                 "neither started nor charged"
             )
         settings = plan.settings
+        rule = self._plan_rule(request, plan)
         delta_step = step_size.get_grid_step(settings, self._count_parameters(), request.step)
+        delta_step *= rule.rate_share
         grid = select_update_grid(self._model.spec, request.values, request.grid_step, delta_step)
         if not request.is_loaded:
             self._model.load_values(request.values, request.grid_step)
         rate = plan.size.rate * step_size.get_rate_factor(
             settings, self._count_parameters(), request.step, plan.site.signal, request.age
         )
-        threshold = step_size.get_damping_threshold(request.step)
+        rate, threshold = rate * rule.rate_share, rule.damping_threshold
         planned_count = count_planned_steps(settings, self._notes)
         changes: list[torch.Tensor] = []
         while len(changes) < planned_count:
@@ -154,6 +158,7 @@ class PrivateTrainer:
             if not request.has_time_for_step(start):
                 break
         change = sum(changes[1:], changes[0])
+        overshoot = rule.finish_change(change)
         report_deltas = None if request.defers_charge else request.report_deltas
         update = round_change(
             change, grid.grid_step, plan.block_indices, report_deltas, grid.delta_scale
@@ -173,7 +178,7 @@ class PrivateTrainer:
             note_count=plan.note_count,
             token_count=plan.token_count,
         )
-        return VisitResult(update, visit, contribution)
+        return VisitResult(update, replace(visit, overshoot=overshoot), contribution)
 
     def compute_direction(
         self, plan: VisitPlan, step_index: int, timer: PassTimer, damping_threshold: float
@@ -194,6 +199,13 @@ class PrivateTrainer:
         finally:
             wait([charge])
         return direction, charge.result()
+
+    def _plan_rule(self, request: VisitRequest, plan: VisitPlan) -> momentum.VisitRule:
+        """Also keep the weights of `request` for the next visit's rule."""
+        previous, current = self._checkpoint, momentum.create_checkpoint(request)
+        self._checkpoint = current and current._replace(values=current.values.copy())
+        spec, signal = self._model.spec, plan.site.signal
+        return momentum.plan_rule(spec, request, previous, plan.block_indices, signal)
 
     def _run_step(
         self, plan: VisitPlan, timer: PassTimer, damping_threshold: float, is_charged: bool
