@@ -18,6 +18,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Copying the ledger](ledger-copies.md)
 - [Changing a consortium with signed manifests](signed-manifests.md)
 - [Manifests of two histories](manifest-lineage.md)
+- [Witness rounds, and replacing a committee with 60% of the members](witness-rounds.md)
 
 ## The walk and its speed
 
@@ -31,6 +32,11 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Twenty updates a second through one token](token-pipeline.md)
 - [Bytes and CPU time per update under lookahead](traffic-per-update.md)
 - [What the fixes of 0.5.0 cost a handoff](cost-of-the-fixes.md)
+- [The order of turns at any depth](tour.md)
+- [Slow sites: early starts, passes and debts](slow-sites.md)
+- [A log of diffs at the acceptors](diff-log.md)
+- [One checkpoint for each cohort](cohort-checkpoints.md)
+- [CPU time outside the data plane](cost-per-update.md)
 
 ## Weights and links
 
@@ -57,6 +63,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [The speed and memory of a private step](private-step-speed.md)
 - [More signal from the same epsilon](signal-per-epsilon.md)
 - [Sparse private updates](sparse-updates.md)
+- [Pacing the privacy budget](budget-pacing.md)
 
 ## Models and learning
 
@@ -71,6 +78,8 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Which adapters can be imported](adapter-import.md)
 - [Training and inference workers](workers.md)
 - [Accuracy by text](accuracy-by-text.md)
+- [Momentum and a control loop for lookahead](lookahead-momentum.md)
+- [Training on whole notes](whole-notes.md)
 
 ## Notes
 
@@ -95,6 +104,18 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Keys that change while a node runs, and who is an operator without keys](api-key-changes.md)
 - [Retaining, withdrawing and rolling back versions](version-governance.md)
 - [Which files `pin-texts` accepts](pinned-text-allowlist.md)
+- [The access log](access-log.md)
+- [Exports that follow the walk](following-exports.md)
+- [Structured output](structured-output.md)
+- [Bulk jobs](bulk-jobs.md)
+- [Provenance of an export](provenance.md)
+- [Single sign-on](single-sign-on.md)
+
+## Operating a consortium
+
+- [Protocol levels](protocol-levels.md)
+- [Certificates and the CA key travel in manifests](certificates-in-manifests.md)
+- [The fleet view asks on demand](fleet-view.md)
 
 ## Verification and scale
 
@@ -105,3 +126,5 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Long runs](endurance.md)
 - [Memory and CPU of a node](node-footprint.md)
 - [Testing on separate machines](separate-machines.md)
+- [Checking the witness rule](checking-the-witness-rule.md)
+- [Witness rounds on 600 real nodes](witness-rounds-at-scale.md)
