@@ -71,7 +71,7 @@ come from all three, and the column of checkpoints is this change alone:
 | 320, 10 s | 120 s, one version | 23.4 | 255 | 9.1 | 4.8 | 425 |
 
 No visit was dropped. At depth 24, checkpoints replace 22 MB of pushed diffs and fetches, of which
-the acceptors' diffs and the version still take 3.5. A version adds 1.7 to 1.9 GB over all links, which would be 0.15 MB an update in the second row.
+the acceptors' diffs and the version still take 3.5. A version adds 1.9 GB over all links, which would be 0.15 MB an update in the second row.
 So 7 MB is about met at 100 updates a second, and missed with long visits, whose short runs within regions need 1.7 links a site.
 
 On 600 real nodes that share 32 cores, the same commit reached 113 and 115 computing sites at depth 320 with 10 s

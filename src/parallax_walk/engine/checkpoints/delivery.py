@@ -1,7 +1,8 @@
 """Sending one checkpoint, and the tail of diffs after it, to the sites that share a base."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from functools import partial
+from itertools import pairwise
 
 from parallax_walk.engine.checkpoints.messages import DeltaChunk, StartNotice, Timing
 from parallax_walk.engine.context import Context
@@ -12,10 +13,11 @@ from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.paths import Path, SharedTree
-from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, create_tree
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, Branch, create_tree
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.forks import is_ancestor
 from parallax_walk.protocol.records import Record
+from parallax_walk.walk.link_rates import SiteEdges
 
 # Commits wait for the diffs on their way to the acceptors, and checkpoints wait for commits.
 DELIVERY_PRIORITY = ACCEPTOR_PRIORITY + 1
@@ -59,6 +61,11 @@ class Delivery:
 
     def remove_site(self, site: int) -> None:
         self._sites.pop(site, None)
+
+    def has_lost_path(self, site: int, edges: SiteEdges) -> bool:
+        """Return whether `edges` lack a link of the path on which `site` has been sent data."""
+        links = pairwise((self._context.site, *self._paths.get(site, ())))
+        return any(all(edge.neighbor != end for edge in edges[start]) for start, end in links)
 
     def send_checkpoint(self, base_hash: bytes | None, delta: bytes | ParallaxError) -> None:
         if isinstance(delta, ParallaxError):
@@ -137,13 +144,20 @@ class Delivery:
             DeltaChunk(is_checkpoint, weights_hash, base_hash, index, len(pieces), piece)
             for index, piece in enumerate(pieces)
         ]
-        paths = (path for site, path in self._paths.items() if site in self._sites)
-        network.send_on_tree(create_tree((path, DELIVERY_PRIORITY) for path in paths), None, chunks)
+        network.send_on_tree(self._create_tree(self._sites), None, chunks)
         for chunk in chunks if self._context.site in self._sites else ():
             network.send(self._context.site, chunk)
 
     def _send_notice(self, sites: list[int]) -> None:
-        if sites:
-            self._context.network.multicast(sites, StartNotice(self._record))
+        if not sites:
+            return
+        network, notice = self._context.network, StartNotice(self._record)
+        network.send_on_tree(self._create_tree(sites), notice, [])
+        if self._context.site in sites:
+            network.send(self._context.site, notice)
         for site in sites:
             del self._sites[site]
+
+    def _create_tree(self, sites: Container[int]) -> list[Branch]:
+        paths = (path for site, path in self._paths.items() if site in sites)
+        return create_tree((path, DELIVERY_PRIORITY) for path in paths)

@@ -11,7 +11,7 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.checkpoints.cohorts import group_by_base
 from parallax_walk.engine.checkpoints.committed_weights import Checkpoint, CommittedWeights
 from parallax_walk.engine.checkpoints.delivery import Delivery
-from parallax_walk.engine.checkpoints.messages import CheckpointRequest
+from parallax_walk.engine.checkpoints.messages import CheckpointRequest, PathLost
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import DiffLog
 from parallax_walk.engine.replica_view import ReplicaView
@@ -24,6 +24,8 @@ from parallax_walk.protocol.messages import Commit
 
 # A site repeats its request while it waits.
 REQUEST_LIFETIME_S = 6.0
+# Data may be on its way for this long, and the failure of a link takes seconds to show.
+PATH_WATCH_S = 60.0
 # A delta from a site's previous checkpoint is smaller than one from the published version.
 BASE_BUDGET_BYTES = 256 << 20
 # A base whose sites have not asked again after this many rounds is no longer theirs.
@@ -59,6 +61,9 @@ class Distributor:
         # The id of each site's last answered request.
         self._answered_ids: dict[int, int] = {}
         self._deliveries: list[Delivery] = []
+        # The delivery of each of those requests, until its paths need no more watching.
+        self._watched: dict[int, tuple[Delivery, float]] = {}
+        self._watched_edges: object = None
         # Earlier checkpoints by hash, each with the slot at which it expires.
         self._bases: dict[bytes, tuple[Weights, int]] = {}
         self._schedule: Schedule | None = None
@@ -68,6 +73,8 @@ class Distributor:
 
     def poll(self) -> None:
         self._committed.poll(bool(self._waiting))
+        if self._watched:
+            self._report_lost_paths()
         if not self._waiting and not self._deliveries:
             if self._bases and not self._diff_log.is_following:
                 self._bases.clear()
@@ -82,6 +89,20 @@ class Distributor:
         for delivery in self._deliveries:
             delivery.send_tail(chain, self._schedule)
         self._deliveries = [item for item in self._deliveries if not item.is_finished]
+
+    def _report_lost_paths(self) -> None:
+        """Only the sender knows the paths, and a site's timeout can be long on a backup link."""
+        context, edges = self._context, self._context.topology.get_view().edges
+        if edges is self._watched_edges:
+            return
+        self._watched_edges = edges
+        for site, (delivery, expires_at) in list(self._watched.items()):
+            if delivery.is_finished and context.get_time() > expires_at:
+                del self._watched[site]
+            elif delivery.has_lost_path(site, edges):
+                del self._watched[site]
+                delivery.remove_site(site)
+                context.network.send(site, PathLost(self._answered_ids[site]))
 
     def _receive_request(self, origin: int, request: CheckpointRequest) -> None:
         if self._answered_ids.get(origin) == request.request_id:
@@ -163,6 +184,8 @@ class Distributor:
         record = checkpoint.committed.anchor
         delivery = Delivery(self._context, self._weights, self._diff_log, record, timings, schedule)
         self._deliveries.append(delivery)
+        expires_at = self._context.get_time() + PATH_WATCH_S
+        self._watched |= dict.fromkeys(requests, (delivery, expires_at))
         return delivery
 
     def _has_base(self, weights_hash: bytes) -> bool:

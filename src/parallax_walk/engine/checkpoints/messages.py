@@ -46,4 +46,10 @@ class StartNotice(Message, frozen=True, tag=87):
     record: Record
 
 
-CheckpointMessage = CheckpointRequest | DeltaChunk | StartNotice
+class PathLost(Message, frozen=True, tag=88):
+    """A link on the path of the answer to `request_id` has failed, so parts may be missing."""
+
+    request_id: int
+
+
+CheckpointMessage = CheckpointRequest | DeltaChunk | StartNotice | PathLost

@@ -14,6 +14,7 @@ from parallax_walk.engine.checkpoints.delivery import DELTA_CHUNK_SIZE
 from parallax_walk.engine.checkpoints.messages import (
     CheckpointRequest,
     DeltaChunk,
+    PathLost,
     StartNotice,
     Timing,
 )
@@ -104,6 +105,7 @@ class StartWeights:
         self._checkpoint: Weights | None = None
         context.network.subscribe(DeltaChunk, self._receive_chunk)
         context.network.subscribe(StartNotice, self._receive_notice)
+        context.network.subscribe(PathLost, self._receive_path_loss)
 
     @property
     def is_busy(self) -> bool:
@@ -229,6 +231,12 @@ class StartWeights:
         if attempt is not None and attempt.source == origin and attempt.result is None:
             attempt.target, attempt.progress_at = notice.record, self._context.get_time()
             self._decode_deltas(attempt)
+
+    def _receive_path_loss(self, origin: int, message: PathLost) -> None:
+        attempt = self._attempt
+        if attempt and attempt.request_id == message.request_id and attempt.result is None:
+            self._attempt = None
+            self._context.request_poll()
 
     def _receive_chunk(self, origin: int, chunk: DeltaChunk) -> None:
         if (attempt := self._attempt) is None:
