@@ -24,7 +24,7 @@ Wrong guesses, in the order found:
 
 | First rule | What happened | Now |
 |---|---|---|
-| Scale all start distances down by the mean slowdown, rounded | One site at 30 times the median, which passes anyway, lowered depth 4 to 3 among 16 sites: 279 updates for 370 | Sites that cannot start in time count as 1, and the result is rounded up. Within 5% of the healthy rate |
+| Scale all start distances down by the mean slowdown, rounded | One site at 30 times the median, which passes anyway, lowered depth 4 to 3 among 16 sites: 279 updates for 370 | A site that cannot start in time counts by the share of its turns that have an update, and the result is rounded up. Within 5% of the healthy rate |
 | A slow site never makes the token wait | One that was first in a burst passed although it had started on time | It waits like any other if a round is long enough for its lead |
 | Count the end of a tail of diffs in slots | Each reservation record ended it one update early: ages of 3 to 5 at depth 1 | Steps |
 | **A late site always passes** | When all 32 sites became 5 or 30 times slower at depth 3, there were 105 and 418 passes in 12 turnarounds. Each pass let one more visit start, so soon every site computed at once at a rate meant for 4 | Holders wait once passes exceed a fifth of the turns. At most 9 passes |

@@ -34,7 +34,7 @@ def test_typical_turnaround_is_the_median_although_the_first_site_is_slow():
 def test_mean_start_distance_is_the_depth_and_slow_sites_start_earlier(depth):
     state = measure_rounds(jitter=0)
     distances = [get_start_distance(state, site, depth, 600) for site in range(600)]
-    assert fmean(distances) == pytest.approx(depth + 0.6, abs=0.7)
+    assert fmean(distances) == pytest.approx(depth + 0.4, abs=0.7)
     assert distances[10] + 1 == pytest.approx(2 * (distances[-1] + 1), abs=1)
     assert max(distances) <= 599
 

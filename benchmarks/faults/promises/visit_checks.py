@@ -15,6 +15,9 @@ HANDOFF_DELAY_S = 0.2
 RETURN_TIMEOUT_S = 10.0
 # How long docs/walk.md lets a delay count against its site.
 MAX_DEBT_S = 1200.0
+FIRST_EXCLUSION_S, MAX_EXCLUSION_S = 60.0, 600.0
+# A healthy site has an update within this many of its turns.
+MAX_TURNS_PER_UPDATE = 4
 TURN_KINDS = ("update", "skip", "pass")
 
 
@@ -43,26 +46,33 @@ def check_visit_gaps(
         timed_records.append((proposed_at, record))
     first_time = min((fault.started_at for fault in history.faults), default=0.0)
     absences = {site_id: list(_list_failed_visits(events, site_id)) for site_id in site_ids}
+    # By site, the start of each failed visit and of each episode, under a key of its own.
+    episodes = {site: {item: item[0] for item in items} for site, items in absences.items()}
     for fault in history.faults:
         serials = [item.manifest_serial for time, item in timed_records if time < fault.started_at]
         for site_id in _list_affected_sites(history, fault, manifests[max([1, *serials])]):
             absences[site_id].append((fault.started_at, _find_return_time(history, fault, site_id)))
+            episodes[site_id].setdefault((0.0, fault.episode_ended_at), fault.started_at)
     for index, site_id in enumerate(site_ids):
-        fault_times = [start for start, _ in absences[site_id]]
+        fault_times = list(episodes[site_id].values())
         absences[site_id] += [(0.0, first_time), *_list_exclusions(history, site_id, fault_times)]
-        gap = removed_count = 0
+        gap = update_gap = removed_count = 0
         for time, record in timed_records[1:]:
             sites = manifests[record.manifest_serial].sites
             is_absent = any(start <= time <= end for start, end in absences[site_id])
             if is_absent or index >= len(sites) or sites[index].removed:
-                gap = 0
+                gap = update_gap = 0
             elif record.kind in TURN_KINDS:
                 if not gap:
                     removed_count = sum(site.removed for site in sites)
                 gap += 1
                 max_gap, bound = max(max_gap, gap), _get_bound(len(sites) - removed_count)
                 history.check_condition(gap != bound + 1, "P5", f"{site_id} waits at {record}")
+                update_gap += 1
+                is_bounded = update_gap != MAX_TURNS_PER_UPDATE * bound + 1
+                history.check_condition(is_bounded, "P5", f"{site_id} only passes, at {record}")
                 gap *= record.author != index
+                update_gap *= record.author != index or record.kind == "pass"
     return {"max_visit_gap": max_gap, "visit_gap_bound": _get_bound(len(site_ids))}
 
 
@@ -81,14 +91,24 @@ def _list_failed_visits(events: Sequence[dict], site_id: str) -> Iterator[tuple[
 
 
 def _list_exclusions(
-    history: History, site_id: str, fault_times: Sequence[float]
+    history: History, site_id: str, episode_times: Sequence[float]
 ) -> Iterator[tuple[float, float]]:
-    """Yield the times for which a site's status says that it is off the route after own faults."""
+    """Yield the times off the route that a site's status states, as far as its faults allow.
+
+    `episode_times` are the starts of its failed visits, and of the episodes that touched it.
+    """
     samples = [sample for sample in history.statuses if sample.site_id == site_id]
+    started_at = None
     for previous, sample, following in zip(samples, samples[1:], samples[2:], strict=False):
-        has_debt = any(0 <= sample.sampled_at - time <= MAX_DEBT_S for time in fault_times)
-        if has_debt and "delayed the token" in (sample.trainer_error or ""):
-            yield previous.sampled_at, following.sampled_at + ADVERTISEMENT_DELAY_S
+        if "delayed the token" not in (sample.trainer_error or ""):
+            started_at = None
+            continue
+        if started_at is None:
+            started_at = sample.sampled_at
+            count = sum(0 <= started_at - time <= MAX_DEBT_S for time in episode_times)
+            limit = started_at + (MAX_EXCLUSION_S if count > 1 else FIRST_EXCLUSION_S)
+        if count:
+            yield previous.sampled_at, min(following.sampled_at, limit) + ADVERTISEMENT_DELAY_S
 
 
 def _list_affected_sites(history: History, fault: Fault, manifest: Manifest) -> set[str]:

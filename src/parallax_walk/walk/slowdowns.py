@@ -24,6 +24,10 @@ UPDATES_PER_PASS = 4
 MIN_EXCESS_PASS_COUNT, EXCESS_PASS_DEPTH_SHARE = 3, 1 / 8
 # After such passes the typical turnaround is probably wrong, and moves by this factor.
 FAST_STEP_RATIO = 1.25
+# The number of turns for a typical visit is rounded up from this fraction on.
+ROUNDING_SLACK = 0.2
+# The others make up for the turns of sites that pass, but for no more than a fifth of all turns.
+MIN_MEAN_SLOWDOWN = 0.8
 
 
 def get_slowdown(state: WalkState, site: int) -> float:
@@ -33,12 +37,13 @@ def get_slowdown(state: WalkState, site: int) -> float:
 def get_start_distance(state: WalkState, site: int, depth: int, site_count: int) -> int:
     """Return how many turns before its own `site` starts its visit, among `site_count` sites.
 
-    The mean is `depth`, rounded up, so that depth + 1 visits run at once. It leaves out the sites
-    that pass even if they start a whole round ahead.
+    The mean is `depth`, rounded up, so that depth + 1 visits run at once. A site that passes even
+    if it starts a whole round ahead counts by the share of its turns that have an update.
     """
     max_slowdown = max(1.0, site_count / (depth + 1))
     mean_slowdown = 1 + _sum_excess(state.slowdown_levels, max_slowdown) / max(1, site_count)
-    distance = round(math.ceil((depth + 1) / mean_slowdown) * get_slowdown(state, site)) - 1
+    window = math.ceil((depth + 1) / max(MIN_MEAN_SLOWDOWN, mean_slowdown) - ROUNDING_SLACK)
+    distance = round(window * get_slowdown(state, site)) - 1
     return max(0, min(max(1, distance), site_count - 1)) if depth else 0
 
 
@@ -96,7 +101,7 @@ def _set_level(state: WalkState, site: int, level: int) -> WalkState:
 def _sum_excess(levels: bytes, max_slowdown: float) -> float:
     slowdowns = (2.0 ** (level / LEVELS_PER_OCTAVE) for level in range(MAX_LEVEL + 1))
     return sum(
-        levels.count(level) * (slowdown - 1)
+        levels.count(level)
+        * (slowdown - 1 if slowdown <= max_slowdown else max_slowdown / slowdown - 1)
         for level, slowdown in enumerate(slowdowns)
-        if slowdown <= max_slowdown
     )
