@@ -278,3 +278,31 @@ def test_declaration_does_not_overlap_a_restore(tmp_path, is_running, expected_l
     cluster.run_command, cluster.is_node_running = run_command, lambda site_id: is_running
     asyncio.run(cluster._declare_budget("s000"))
     assert locks == expected_locks
+
+
+@pytest.mark.parametrize(("failure_count", "promises"), [(1, ["P5"]), (2, [])])
+def test_one_fault_excuses_an_exclusion_of_one_minute(simulation, failure_count, promises):
+    records = create_records(simulation, [1, 2, 3, 4] * 15)
+    error = "its turns delayed the token"
+    samples = [replace(create_sample(time), trainer_error=error) for time in (-71, -70, 1, 1000)]
+    events = [
+        {"site": "s000", "event": name, "time": -75 - index, "wait_s": 0}
+        for index in range(failure_count)
+        for name in ("visit_started", "visit_failed")
+    ]
+    history = History(statuses=samples)
+    check_visit_gaps(
+        history, records, {1: simulation.manifest}, events + create_proposals(records)[1:]
+    )
+    assert list(history.violations) == promises
+
+
+@pytest.mark.parametrize(("round_count", "promises"), [(16, []), (18, ["P5"])])
+def test_site_that_only_passes_is_reported(simulation, round_count, promises):
+    records, history = create_records(simulation, [0, 1, 2, 3, 4] * round_count), History()
+    records = [
+        item.replace_fields(kind=Kind.PASS) if item.slot and item.author == 0 else item
+        for item in records
+    ]
+    check_visit_gaps(history, records, {1: simulation.manifest}, create_proposals(records))
+    assert list(history.violations) == promises
