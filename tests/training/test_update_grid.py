@@ -84,7 +84,7 @@ def test_late_update_keeps_any_finer_grid_of_its_parent(block_indices):
     early = early.refine_to_grid(parent.grid_step)
     expected = parent.values.astype(int)
     expected[-deltas.size :] += 2**16
-    child, _ = early.apply_to_weights(parent)
+    child = early.apply_to_weights(parent)
     assert child.weights == Weights(expected, parent.grid_step)
     assert apply_encoded_updates(parent, [early.diff]) == child.weights
     record = create_genesis_record(b"", parent.weights_hash, (Voter(0, 0),))
