@@ -42,7 +42,7 @@ against the record, encodes one delta, and sends it on one tree.
 
 - **Sites pull.** The first plan had acceptors push to whoever the tour named. They would have had
   to agree on who sends, and to guess each site's base and whether it was still busy. A request
-  carries all of that, and a timeout at the site is the only handling of failures. Sites learn where
+  carries all of that, and a timeout at the site handles most failures. Sites learn where
   the token is from the certificates of the witness rounds, so no notice had to be added.
 - **No mutable array.** The plan was one array to which acceptors add each diff. Summing a batch in
   a scratch array and applying it to immutable pages costs the same 1.2 ms a diff, plus 20 ms a batch,
@@ -114,6 +114,8 @@ and took its turn a moment later, and now the token waits for it or it passes.
   links in the static model (1.60 against 1.68) for ten times the CPU and later arrivals.
 - **A timeout of 1.5 s for all.** On 600 real nodes that share 32 cores, 320 visits started at once, and
   up to 571 timeouts each sent a second copy. The timeout is now half a turnaround.
+- **Timeouts as the only handling of a cut link.** The timeout has to allow for a backup link's queue,
+  and sites whose data was lost then waited 55 s. Only the acceptor knows the paths, so it now reports a lost one.
 
 ## The remaining bottlenecks
 
@@ -133,8 +135,8 @@ the newer base.
 
 The large lever is not exact: rounding a checkpoint to multiples of 3 or 5 grid steps saves 1.6 or 2.3 bits
 a weight, or 34 and 50% of those 12.1 MB (calculated). The error has the variance of 12 or 36 of that
-adapter's updates, and the weights are 320 updates stale anyway. It is not built, because a site could no longer check
-its weights against the ledger.
+adapter's updates, and the weights are 320 updates stale anyway. It is not built: a site could no longer check
+its weights against the ledger, and the effect on learning has not been measured.
 
 **Gray machines.** With 120 sites at depth 48 and 2 s visits, the rate in three windows of 12 s after the
 fault, as a share of the window before:
