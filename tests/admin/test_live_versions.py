@@ -57,7 +57,8 @@ def test_bad_rate_pauses_the_walk_and_an_export_brings_it_back(tmp_path, monkeyp
     async def run_test():
         async with OperatedCluster(tmp_path / "cluster", site_count=4) as cluster:
             url = cluster.get_api_url("s000")
-            await cluster.wait_for_status("s000", lambda status: status.published_step > 20)
+            # The same bad step damages a less trained adapter only mildly, which pauses nothing.
+            await cluster.wait_for_status("s000", lambda status: status.published_step > 50)
             versions, step = await damage_until_paused(cluster)
             [best] = [item for item in versions if item["is_best"]]
             assert best["step"] == step and best["held_out_loss"] < versions[0]["held_out_loss"]
