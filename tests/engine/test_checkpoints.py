@@ -73,9 +73,10 @@ def get_mean_age(updates):
 
 def test_cohort_shares_one_delta_from_its_previous_checkpoint(monkeypatch, no_tail):
     simulation = RecordedSimulation(monkeypatch)
-    simulation.run_updates(2 * SITE_COUNT)
+    # The tour is redrawn for the third round, and its cohorts need two rounds for a common base.
+    simulation.run_updates(3 * SITE_COUNT)
     simulation.chunks.clear()
-    simulation.run_updates(3 * SITE_COUNT // 2)
+    simulation.run_updates(2 * SITE_COUNT)
     earlier = {(site, chunk.weights_hash) for site, chunk in simulation.chunks}
     simulation.chunks.clear()
     simulation.run_updates(SITE_COUNT)
@@ -83,7 +84,7 @@ def test_cohort_shares_one_delta_from_its_previous_checkpoint(monkeypatch, no_ta
     assert all(chunk.is_checkpoint for _, chunk in chunks)
     assert max(Counter(site for site, _ in chunks).values()) <= 2
     assert len({(chunk.weights_hash, chunk.base_hash) for _, chunk in chunks}) < len(chunks) / 2
-    assert sum((site, chunk.base_hash) in earlier for site, chunk in chunks) > 0.8 * len(chunks)
+    assert all((site, chunk.base_hash) in earlier for site, chunk in chunks)
 
 
 def test_mean_age_is_the_depth_and_no_barrier_forms(monkeypatch, has_tail):
