@@ -78,6 +78,18 @@ On 600 real nodes that share 32 cores, the same commit reached 113 and 115 compu
 visits, and 60 in a run whose start was overloaded. The host was 84 to 92% busy, and the token took 98 ms a turn.
 Checkpoints arrived 2 to 4 s after their record, and results then waited 17 s for the token.
 
+With 0.5 s visits at depth 128, `7a35fb49` ran for 130 s, alternating with 0.5.0 at depth 24 for 70 s. The
+first pair had a contended host. Rates are those of the second half, and the rest covers the start too:
+
+| 600 real nodes | Updates a second | MB an update | Core-seconds | Reads, p99 |
+|---|---|---|---|---|
+| 0.5.0 | timed out, 6.7, 5.7 | 26.1 | 3.6, 4.3 | 2.0, 2.6 s |
+| Now | 7.3, 15.0, 14.6 | 16.1, 12.8, 12.6 | 6.4, 2.4, 2.7 | 8.0, 9.1, 7.0 s |
+
+Checkpoints took 8.3 MB an update there, about twice the simulator's figure for a later round. These runs
+covered under three rounds, and half of the checkpoints went to one or two sites. How much is due to those, to the short runs of the
+first tour and to larger real deltas is not known. Neither is the cause of the slower reads.
+
 ## A tail of diffs at shallow depths
 
 A checkpoint is 0.25 s old when a 1 Gb/s site starts on it, 0.45 s at 100 Mb/s and 1.25 s at
