@@ -1,0 +1,78 @@
+# The data plane on 600 real nodes
+
+All figures are measured, with one process per site on one host of 32 cores (AMD EPYC, 128 GiB) that ran nothing else.
+The host is a virtual machine. "CPU wait" is the time that its CPUs waited for physical ones during a run, start
+included. A cell lists the runs in order. The runs are shorter than the scenarios, and none published a version, so
+the bytes and CPU of spreading a version are in no figure. Figures for a whole run include the start of the walk and
+the visits still running at its end. No run that finished reported a violation or a second epoch.
+
+## Long visits, first measurement
+
+    parallax bench scenarios/fleet-long-visits.json --lookahead-depth 320 --duration-s 170 --output results
+    python -m benchmarks.handoff.token_times results scenarios/fleet-long-visits.json --from-s 85
+
+This series has no baseline: by mistake release 0.5.0 was also given depth 320, which it refuses.
+
+| | `6f0191f2` | target |
+|---|---|---|
+| CPU wait, s | 94, 4, 2 | |
+| sites computing, second half | 60, 115, 113 | 200 |
+| sites computing, whole run | 30, 93, 87 | |
+| saved updates a second, second half | 5.4, 10.0, 10.0 | about 17.4 |
+| bytes per update, MB | 24.1, 15.6, 16.9 | |
+| core-seconds per update: nodes | 6.29, 1.94, 2.07 | |
+| trainers | 2.54, 1.01, 0.98 | |
+| host busy, % | 92, 86, 84 | |
+| memory, GB | 62, 67, 77 | |
+| read p99, s | 9.7, 8.9, 8.3 | |
+| reads answered, % | 87.8, 98.1, 93.5 | |
+| `fetch_timed_out` events | 571, 49, 294 | |
+
+In the second and third run a slot took 98 ms: 56 to 60 ms for the token's path, 35 ms between the token's arrival
+with a ready result and the proposal, and at most 6 ms of waiting for a result. Results waited 17 s for the token, so
+the token limited the rate, and a greater depth would not raise it. 200 sites need a slot of 57 ms.
+
+A wrong guess: the 35 ms looked like a full window of uncommitted records. That window is 128 records, and even a save
+takes only 2.1 s, or 21 slots.
+
+The first run saved almost nothing for 80 s. Visits started 22 s after their ancestor and overran by 26 s, and there
+were five membership records without a fault. The likely cause is that 320 sites fetch weights and start trainers at
+once. In the third run two trainers were killed, for a cause that was not captured.
+
+## Short visits
+
+    parallax bench scenarios/consortium-private.json --lookahead-depth 128 --duration-s 130 --output results
+    python -m benchmarks.handoff.token_times results scenarios/consortium-private.json --from-s 65
+
+Release 0.5.0 (`b26e702`) ran alternately with `--lookahead-depth 24 --duration-s 70`. Its first run had not ended
+after 300 s. Its runs had more CPU wait than the last two of `7a35fb49`, which favors the latter.
+
+| | 0.5.0 | `7a35fb49` | target |
+|---|---|---|---|
+| CPU wait, s | 2,822, 713, 186 | 1,356, 3, 19 | |
+| saved updates a second, second half | none, 6.7, 5.7 | 7.3, 15.0, 14.6 | 25 |
+| the same, whole run | none, 6.7, 5.4 | 3.9, 11.8, 11.0 | |
+| bytes per update, MB | none, 26.1, 26.1 | 16.1, 12.8, 12.6 | 7 |
+| core-seconds per update | none, 3.6, 4.3 | 6.4, 2.4, 2.7 | 1 |
+| read p99, s | none, 2.0, 2.6 | 8.0, 9.1, 7.0 | 0.5 |
+| read median, s | none, 0.43, 0.65 | 1.03, 0.38, 0.45 | |
+| reads answered, % | none, 100, 100 | 95.3, 99.0, 98.3 | |
+| dropped visits, % | not reported | 89, 0.4, 0.4 | 1 |
+| memory, GB | none, 38, 37 | 53, 59, 50 | |
+
+Every target but that for dropped visits is missed, and the tail of the reads is worse than in 0.5.0. In the second and third run:
+
+- Almost nothing was saved in the first 20 s.
+- A slot took 61 to 63 ms: 42 ms for the token's path and 18 ms until the proposal. Results waited 5 to 6 s for the
+  token. 25 updates a second need a slot of 40 ms.
+- The host was 83 to 95% busy, which is about 1.9 core-seconds per update in the steady state. Over a whole run, nodes
+  took 1.3 to 1.5 and trainers 0.8 to 0.9. The median node took 2.1% of a core, which makes 12.5 cores for 600. So CPU
+  alone would cap this host near 17 updates a second, unless much of it is independent of the rate. The runs do not
+  show how much of the slot is due to the busy host.
+- Checkpoints (`DeltaChunk`) took 8.3 MB per update, staged diffs 3.3 MB and whole weights 0.8 MB. A checkpoint went
+  to 10 or 11 sites on average, but half of them went to at most 2. The bytes are from the second run: the third
+  run's report had no counters by message, for an unknown reason.
+
+The first run shows a starved host. Almost nothing was saved for 60 s, with 155 fetch timeouts and 78 trainer failures.
+Its share of dropped visits counts only visits that started earlier than the longest wait for a save before the end, so
+it weights that phase heavily. Those visits were charged all the same.
