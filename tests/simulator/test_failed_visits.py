@@ -114,3 +114,9 @@ def test_two_regenerations_in_one_outage_exclude_no_site(depth):
     assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].epoch == 2, 30)
     del holder.poll
     assert simulation.list_excluded_sites() == []
+
+
+def test_longer_visits_at_all_sites_exclude_only_the_first():
+    simulation = ScriptedSimulation(9, walk=WalkSettings())
+    simulation.get_visit_s = lambda site: 12.0
+    assert not simulation.loop.run_until(lambda: len(simulation.list_excluded_sites()) > 1, 50)

@@ -49,7 +49,9 @@ class DelayMeter:
 
     def record_visit(self, duration_s: float, train_s: float) -> None:
         """`train_s` is 0 for a failed visit. A machine that is merely slow is not charged."""
-        typical_s = self._schedule.turnaround_s or train_s
+        typical_s, previous = self._schedule.turnaround_s or train_s, self._schedule.record.visit
+        # The median follows slowly when all visits become longer.
+        typical_s = max(typical_s, previous.train_s / MAX_PROTECTED_SLOWDOWN if previous else 0.0)
         free_s = min(train_s, MAX_PROTECTED_SLOWDOWN * LEVEL_TOLERANCE * typical_s)
         self._visit_delay_s = duration_s - free_s - self.excused_s
 

@@ -60,7 +60,8 @@ def plan_tour_run_length(
     # The visits that run at once still cover every region.
     max_length = min((depth + 1) / len(set(orders.static_view.regions)), MAX_TOUR_RUN_LENGTH)
     if not interval_s:
-        return max(run_length, min(MAX_RUN_LENGTH, max_length))
+        # Only a deep walk is likely to be limited by its handoffs.
+        return MAX_RUN_LENGTH if max_length >= MAX_RUN_LENGTH else run_length
     inner_s, outer_s = orders.link_delays_s
     free_s = max(MAX_HANDOFF_SHARE * interval_s - inner_s, 1e-6)
     return max(run_length, min(outer_s / free_s, max_length))

@@ -28,7 +28,7 @@ class SlownessChecker:
         # By record hash, when the turn after it began, and when each debt is paid.
         self._proposals: dict[bytes, tuple[float, dict[Holder, int]]] = {}
         self._suspended_at: dict[int, float] = {}
-        self._fault_at = -math.inf
+        self._fault_at, self._min_train_s = -math.inf, math.inf
         # By boot id, whether each pass since the last other turn had a cause.
         self._passes: dict[int, list[bool]] = defaultdict(list)
         self._age_ratios: list[float] = []
@@ -41,6 +41,8 @@ class SlownessChecker:
     def check_entry(self, entry: Entry) -> None:
         """Call this when the author has created `entry`."""
         record, host = entry.record, self._hosts[entry.record.author]
+        if record.visit is not None:
+            self._min_train_s = min(self._min_train_s, record.visit.train_s)
         self._check_debts(entry)
         if record.kind is Kind.REGENERATE:
             self._fault_at = self._simulation.loop.now
@@ -87,7 +89,7 @@ class SlownessChecker:
         if training.get_lookahead_depth(record.update_count - (record.visit is not None)):
             return False
         simulation = self._simulation
-        free_s = MAX_SLOWDOWN * min(map(simulation.get_visit_s, self._hosts))
+        free_s = MAX_SLOWDOWN * self._min_train_s
         train_s = min(record.visit.train_s, free_s) if record.visit else 0.0
         return simulation.loop.now - turn_started_at - train_s > MIN_DELAY_S
 
@@ -106,7 +108,8 @@ class SlownessChecker:
             or now - self._fault_at <= FAULT_MEMORY_S
             or simulation.machines[site].is_trainer_hung
             or simulation.get_visit_s(site) > MAX_SLOWDOWN * median_s
-            or simulation.schedule.parameter_count / min_rate > median_s
+            # A declared link may be too slow for the transfers of a round.
+            or len(self._hosts) * simulation.schedule.parameter_count / min_rate > median_s
             or any(
                 fault.at_s <= now
                 and (
