@@ -178,6 +178,8 @@ class StartWeights:
             attempt.source not in context.topology.get_view().reachable
             or not (is_acceptor or is_arriving)
             or (attempt.has_begun and not attempt.target and not is_ancestor(attempt.known, tail))
+            # The source ends a tail without notice if an election has discarded a part of it.
+            or (attempt.weights and not is_arriving and tail.epoch > attempt.known.epoch)
         ):
             self._attempt = None
         elif (idle_s := now - attempt.progress_at) > STALL_TIMEOUT_S and (
