@@ -87,3 +87,12 @@ def test_end_of_the_budget_is_stated():
     assert "13.3 hours at full speed" in describe_budget_end(training, 60)
     lifted = replace(training, privacy=replace(PRIVACY, paced_days=None))
     assert "5.6 days at full speed" in describe_budget_end(lifted, 600)
+
+
+@pytest.mark.parametrize(("planned_visit_count", "cause"), [(1000, PaceCause.LEAD), (50, None)])
+def test_ready_sites_do_not_wait_for_finished_ones(planned_visit_count, cause):
+    privacy = PrivacySettings(planned_visit_count=planned_visit_count, paced_days=30)
+    positions = np.array([60.0] * 5 + [70.0] * 4)
+    pace = plan_pace(privacy, int(positions.sum()), positions, [False] * 5 + [True] * 4)
+    assert pace.cause is cause
+    assert (pace.interval_s > 0) == (cause is not None)

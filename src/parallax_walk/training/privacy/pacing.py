@@ -78,7 +78,7 @@ def plan_pace(
     visit_counts = data_positions * (update_count / max(1.0, data_positions.sum()))
     ready_counts = visit_counts[np.asarray(is_ready)]
     # A member that has never trained, and is not ready to, may be a relay.
-    trainer_counts = np.sort(visit_counts[(visit_counts > 0) | is_ready])
+    trainer_count = int(np.count_nonzero((visit_counts > 0) | is_ready))
 
     def count_updates_until(visit_count: float) -> int:
         return round(visit_count * len(ready_counts) - ready_counts.sum())
@@ -89,12 +89,15 @@ def plan_pace(
         return Pace(cause, max(0, free_update_count), interval_s, remaining_count)
 
     half_count, paces = _count_half_budget_visits(privacy), []
-    start_count = count_full_speed_visits(privacy, len(trainer_counts))
+    start_count = count_full_speed_visits(privacy, trainer_count)
     if start_count < privacy.planned_visit_count:
         free_count = max(privacy.full_speed_steps - update_count, count_updates_until(half_count))
         paces.append(create_pace(PaceCause.BUDGET, free_count, start_count))
-    if 2 * len(ready_counts) <= len(trainer_counts):
-        median_count = trainer_counts[(len(trainer_counts) - 1) // 2]
+    # A site that has finished its planned visits will not catch up.
+    is_unfinished = (visit_counts > 0) & (visit_counts < privacy.planned_visit_count)
+    active_counts = np.sort(visit_counts[is_unfinished | is_ready])
+    if 2 * len(ready_counts) <= len(active_counts):
+        median_count = active_counts[(len(active_counts) - 1) // 2]
         free_count = count_updates_until(median_count + MAX_LEAD_VISIT_COUNT)
         paces.append(create_pace(PaceCause.LEAD, free_count, half_count))
     return min(paces, key=lambda pace: pace.free_update_count, default=Pace())
