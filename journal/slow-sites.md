@@ -58,6 +58,8 @@ What still delays the token is charged to a site, in the walk state: a leaky buc
 | A site returns with a debt | Otherwise it had two free turns after each exclusion |
 | A first delay of up to 5 s, or a first failed visit, is free | One regeneration, or one hung trainer, must not break the bound on the wait |
 | Only the first regeneration of a turn counts | On real nodes, one outage of 9 s took two elections, and the second charge kept a healthy holder off the route for 160 s |
+| An unstable site has no free delay | Its stalls were the warning. With one, it delayed two more turns first |
+| Training as long as the previous visit is free | When all visits became 60 times as long, the median followed too slowly, and site after site was charged. The checker found it |
 | Training up to about ten times the median is free | A slow machine keeps its share |
 | A wait for weights goes to one site, by the larger part | Splitting it at the commit charged a healthy author too, probably because the slow receiver formed the certificate |
 | The wait for a witness round is subtracted, and does not excuse the visit | Excusing it hid a 10 s charge behind a wait of milliseconds |

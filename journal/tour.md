@@ -46,7 +46,8 @@ time between updates, and the first rule is only their upper limit. No holder se
 
 That share was first 70%, and the first round, which is drawn before any visit has been timed, had the shortest runs. On 600 real nodes that kept 32 vCPUs 85% busy, with 10 s visits at depth 320,
 the token then was the limit: a slot took 98 ms, 58 of them on its path, and only 115 sites computed (measured at 6f0191f2). The model has 29 to 36 ms for such runs, and leaves out the CPU time at each relay.
-Runs of 3 and 6 from step 0 cost the labelling task little, so the first round may now have runs of 6. The gain of this change on real nodes was not measured by itself.
+Runs of 3 and 6 from step 0 cost the labelling task little, so the first round of a deep walk now has runs of 6. In a shallow one, the redraw that followed lost the cohorts' bases for no gain.
+The gain of this change on real nodes was not measured by itself. With 0.5 s visits at depth 128, the token was still the limit afterwards: 62 ms a slot, 42 of them on its path (7a35fb49, two runs).
 
 ### Per-site data stay in the token
 
