@@ -1,3 +1,106 @@
 # Momentum and a control loop for lookahead
 
-The runs are in `benchmarks/learning/cohorts/results.jsonl`.
+## Problem
+
+[The first automatic depth](automatic-depth.md) needed about 270 turnarounds for the quality of 3,000 sequential visits. The goal was 120
+turnarounds and 4,500 visits, on text and labels, for all sites and for the worst tenth, with no divergence when nobody watches. A diff had to keep
+its size, a site could download only one checkpoint for a visit, and no rule could pool updates.
+
+Flat directions of the adapter advance by the sum of the concurrent visits' rates in each turnaround. 3,000 sequential visits sum to 833 learning
+rates, so 110 turnarounds need about 8 each. Steep directions oscillate above a sum of about 5.
+
+## The rule
+
+- A visit takes half the scheduled rate, and the concurrent rates sum to 5. That is 2.5 times the earlier depth. The sum starts at 3.
+- It adds 0.55 of the token's mean change per update since the site's own previous checkpoint, on its own blocks, times the sparsity.
+  That average spans a lap, so steep directions hardly see it. In a linear model with four cohorts, the stability limit is 1.8 without it, and 1.75 or more
+  with any lap of at least two turnarounds and a momentum of up to 0.8.
+- The preconditioner's threshold falls to 0.07 instead of 0.2.
+- If a lap is so short that all sites are within the sum at the full rate, they take it without momentum. Over a short lap,
+  a sparse momentum term would be mostly noise. The term is also limited to half of the site's own step.
+
+## Method
+
+`python -m benchmarks.learning.cohorts` describes the harness. `benchmarks/learning/cohorts/results.jsonl` has every run under its command-line arm, and
+`python -m benchmarks.learning.cohorts.report` prints the tables' figures from it. [The trials](lookahead-momentum-trials.jsonl) are runs with options that were removed
+afterwards. Those are in the commit "Add a benchmark of learning in sliding cohorts"; a `tag` names other constants of the shipped rule.
+
+Learning is **measured**, and the order of visits and all times are **modeled**. Four cohorts are in progress. 12% of the sites are 2 to 8 times as slow and commit
+that much later. Skew is by region, and the regions take turns. A figure is one seed unless stated. One run's text loss is uncertain by about 0.01, which is 10% of the visits,
+and its label loss by 0.02.
+
+**A wrong result, caught late.** With 4 rows a visit, the first rules seemed to pass after 3,400 visits. A sequential visit's sampling noise inflates its norm and is
+clamped, which lowers its rate, while a cohort shares its rows. 16 rows improved pythia-14m's sequential loss by 0.076 and the cohorts' by 0.043. The results below use 16 rows
+for pythia-14m. distilgpt2 has six times the weights, and so far less of that bias, and uses 4. A real visit has hundreds of rows, so some bias in favor of the rule remains.
+
+## Result
+
+RESULTS
+
+## Rules that lost
+
+pythia-14m after about 4,300 visits and 105 to 113 turnarounds. The rate is a share of the schedule's, and the sum is in learning rates.
+
+| 4 rows a visit | Text | Labels | distilgpt2 text |
+|---|---|---|---|
+| Sequential, after 3,000 | 3.513 | 0.215 | 2.963 |
+| The earlier rule, after 3,000 visits and about 280 turnarounds | 3.537 | 0.234 | |
+| Full rate, sum 10 | 3.586 | 0.251 | diverged |
+| Rate 0.5, sum 5, no momentum | 3.525 | 0.235 | |
+| Rate 0.7, sum 7, threshold 0.05, no momentum | 3.507 | 0.240 | |
+| Full rate, sum 10, starting weights halfway to a running mean | 3.615 | 0.314 | |
+| Rate 0.5, sum 5, momentum 0.5 over a lap | 3.497 | 0.236 | 2.962 |
+| Rate 0.4, sum 4, momentum 0.5 over a lap | 3.491 | 0.215 | 2.947 |
+| Rate 0.3, sum 3, momentum 0.65 over a lap | 3.493 | 0.207 | 2.967 |
+| Rate 0.5, sum 5, momentum 0.5 over one turnaround, extrapolated | 3.476 | 0.236 | diverged |
+| Rate 0.3, sum 3, momentum 0.7 over two turnarounds, extrapolated | 3.467 | 0.205 | |
+| Rate 0.4, sum 4, momentum 0.62, extrapolated along the lap | 3.484 | | |
+| Rate 0.4, sum 4, momentum 0.8 through the preconditioner | 3.486 | | |
+| Rate 0.4, sum 4, momentum 0.62, the first lap's divided by the steps so far | 4.18 at 3,600 | 0.42 at 2,000 | diverged |
+
+| 16 rows a visit; distilgpt2 has 4 | Text | Labels | distilgpt2 text |
+|---|---|---|---|
+| Sequential, after 3,000 (pythia-14m: three seeds) | 3.439 | 0.182 | 2.969 |
+| Rate 0.4, sum 4, momentum 0.6, threshold 0.2 | 3.444 | 0.195 | 2.937 |
+| **The shipped rule** (pythia-14m's text: three seeds) | 3.433 | 0.214 | 2.940 |
+| Rate 0.6, sum 6, momentum 0.47, threshold 0.04 (two seeds) | 3.444 | 0.208 | |
+| Rate 0.67, sum 6.7, momentum 0.4, threshold 0.02 | | | 2.923 |
+| Rate 0.33, sum 3.5, momentum 0.7 over two turnarounds | 3.429 | | |
+| Rate 0.7, sum 7, momentum 0.4, threshold 0.03, a grid half as wide | 3.406 at 3,600 | | |
+
+- **A horizon of two turnarounds** is ahead early and about level at the end. It needs a second vector in each checkpoint, and a horizon of one with extrapolation diverged.
+- **Momentum from the initial weights** amplifies the first steps and their noise by a power of the step count. So a first visit has none. A consortium of thousands
+  therefore has half the rate and no momentum for its whole first lap, which was not measured.
+- **Rounding is 39% of a step's damage** at a threshold of 0.05, so a finer grid gains more than any momentum did, for one more bit a weight. Rounding again after subtracting
+  the steep part of the error made that damage up to three times as large, and at best 12% smaller.
+- **Labels prefer less noise, and text more rate.** No rule met pythia-14m's label loss. The rate of 0.4 came closest, and missed on text.
+
+## Runs within a region
+
+pythia-14m, 4 rows, after 4,300 visits with a depth of 16 to 75. With runs of 1, 3 and 6 and in a shuffled order, the label loss was 0.207, 0.232, 0.224 and 0.240, all at 93%.
+**Runs of 25 from step 0 kept the accuracy at 17 to 24% for 3,600 visits.** Their period is about four turnarounds, at which a delayed loop resonates. Text was behind early, 4.27 against 3.90
+after 400 visits, and level at the end. LATERUNS
+
+## The control loop
+
+- **A wrong guess: the cosine of consecutive displacements.** Over windows of two turnarounds it was -0.19 to 0.28 in stable runs and -0.15 to 0.18 in diverging ones. The preconditioner
+  keeps the unstable directions small in the weights, so they do not show there.
+- The versions' held-out loss is measured too rarely under privacy. A noisy training loss would be a further release.
+- **The overshoot** is the product of a site's step and its displacement, in units that make it a loss. It is about 0.3 in a stable walk on text, 0.6 for SmolLM2, and 2 to 4 in an oscillating one.
+  It follows from a charged release and public weights. Whether a model of billions of weights stays below the threshold of 1.5 is unknown. If not, the loop costs speed.
+
+| Text loss; 4 rows | Without the loop | With it |
+|---|---|---|
+| pythia-14m, 3 times the rate and the tolerance, after 1,100 visits | 8.14 | 3.69, and 3.62 after 2,000 |
+| distilgpt2, the same, after 400 | 9.4, with the prototype | 3.40 |
+| pythia-14m, 3 times the tolerance, after 3,000 | 7.73 | MARGIN |
+
+With three times the rate, the noise alone keeps the overshoot high, so the walk stays at two sites: 1,190 turnarounds for 2,400 visits. On labels it reached 90% after 2,400, with a relapse to 65% on the way.
+
+The speed of recovery took three tries. At a fixed 0.15 doublings a turnaround, an oscillation in the labels' first 100 visits cost a stable walk 26 turnarounds. At 0.5 it cost 4, but with three times the
+tolerance the walk overshot again, from a loss of 3.65 to 4.08. The increase is now additive, about three sites a turnaround. That last change came after most runs above. It does not affect
+a run whose level stays at 0, as on text.
+
+## Time against visits
+
+MAP
