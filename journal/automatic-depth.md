@@ -5,7 +5,7 @@
 A [fixed depth](lookahead.md) of 8 made four times as many updates and halved the worth of each, because it
 lowered the early rate. The private rate decays by itself, so a depth that rises with the decay need
 never lower it. The goals were the sequential walk's quality after five rounds within 10% of its visits,
-in a sixth of its time, and in half the time of the best federated baseline. docs/lookahead.md has the result.
+in a sixth of its time, and in half the time of the best federated baseline. [Momentum](lookahead-momentum.md) has since replaced this rule.
 
 The first rule measured each model's curvature and met none of them. What raised the margin from 1.6 to 4 was
 no better rule, but [a preconditioner](preconditioning.md) that removes the cause of the oscillation.

@@ -35,7 +35,18 @@ for pythia-14m. distilgpt2 has six times the weights, and so far less of that bi
 
 ## Result
 
-RESULTS
+[The manual](../docs/learning.md#with-lookahead) has the visits and turnarounds. Text meets the goal on both models, and on `kernel`, which ran only after the rule was fixed. So do distilgpt2's labels.
+The margin is about that of the noise, and the minutes are within 3 of the limit.
+
+- **pythia-14m's labels miss it.** After 4,500 visits and 117 turnarounds the loss is 0.214 against 0.182, and the accuracy 93.4% against 94.2%. With a topic that only the slow sites have,
+  they are 0.198 against 0.182 and 94.7% against 94.3%, and the control loop stretched the run to 145 turnarounds.
+- **SmolLM2-135M ran only in part,** with 2 rows. It was stable. Its text loss after 1,500 visits was 2.781, against 2.780 for a sequential walk with 8 rows. Its labels had 92.9% near visit 1,600, and the sequential
+  walk about the same. Its first 400 visits were worse with a rate of 0.6, which counted against that rule, so it is no fully independent check.
+- **Small consortia** lose a little at first. The text loss after 400 and 800 visits was 3.689 and 3.602 with 6 sites, against 3.679 and 3.585 sequentially. With 24 sites it was 3.740 and 3.601 against
+  3.678 and 3.589, and at a sparsity of 16 it was 3.955 and 3.829 against 3.931 and 3.854. Those 800 visits took 130 turnarounds with 6 sites, and 47 with 24.
+- **A long run** of 52,000 visits on text, with 1 row, reached a depth of 255 in 402 turnarounds and a loss of 3.29. The control loop never had to act late in it.
+- **Not run:** further seeds on labels, skew by size, text with skew by speed, `kernel`'s labels, and learning on real nodes. Their sequential baselines are stored.
+  Eight real nodes ran 70 updates under the rule, which showed only that the overshoot reaches the records.
 
 ## Rules that lost
 
@@ -77,9 +88,10 @@ pythia-14m after about 4,300 visits and 105 to 113 turnarounds. The rate is a sh
 
 ## Runs within a region
 
-pythia-14m, 4 rows, after 4,300 visits with a depth of 16 to 75. With runs of 1, 3 and 6 and in a shuffled order, the label loss was 0.207, 0.232, 0.224 and 0.240, all at 93%.
+pythia-14m, 4 rows, after 4,300 visits with a depth of 16 to 75. Under prototypes of the rule, with runs of 1, 3 and 6 and in a shuffled order, the label loss was 0.207, 0.232, 0.224 and 0.240, all at 93%.
 **Runs of 25 from step 0 kept the accuracy at 17 to 24% for 3,600 visits.** Their period is about four turnarounds, at which a delayed loop resonates. Text was behind early, 4.27 against 3.90
-after 400 visits, and level at the end. LATERUNS
+after 400 visits, and level at the end. Late runs of 25 did no visible harm: begun at step 12,000, at a depth of 122, they left the label loss at
+0.19 to 0.22 until step 17,700, against 0.22 before. That run had 1 row, and no control run. Its worst tenth had 0.37 near step 14,000 and 0.45 at the end, so it does not rule out harm to them.
 
 ## The control loop
 
@@ -93,7 +105,7 @@ after 400 visits, and level at the end. LATERUNS
 |---|---|---|
 | pythia-14m, 3 times the rate and the tolerance, after 1,100 visits | 8.14 | 3.69, and 3.62 after 2,000 |
 | distilgpt2, the same, after 400 | 9.4, with the prototype | 3.40 |
-| pythia-14m, 3 times the tolerance, after 3,000 | 7.73 | MARGIN |
+| pythia-14m, 3 times the tolerance, after 3,000 | 7.73 | 3.58, at about half the depth |
 
 With three times the rate, the noise alone keeps the overshoot high, so the walk stays at two sites: 1,190 turnarounds for 2,400 visits. On labels it reached 90% after 2,400, with a relapse to 65% on the way.
 
@@ -103,4 +115,22 @@ a run whose level stays at 0, as on text.
 
 ## Time against visits
 
-MAP
+![Modeled time against visits](lookahead-momentum.png)
+
+`python -m benchmarks.learning.cohorts.plot` draws this, for pythia-14m's text. Visits are measured. Minutes are modeled, with turnarounds of 21.5 s, an adapter of 21 million weights and a token of 18.5 updates a second,
+which limits no row. The runs other than `auto` have 3 or 4 rows and one seed, so they are a little pessimistic.
+
+| | Visits | Turnarounds | Minutes | With a server of 1 Gb/s | 1 Gb/s and 4 bits | 10 Gb/s |
+|---|---|---|---|---|---|---|
+| `auto` | 4,030 | 107 | 38 | | | |
+| Depth 64, momentum 0.6 | 6,400 | 101 | 36 | | | |
+| Depth 128, momentum 0.72, 0.002 short of the loss | 9,000 | 71 | 25 | | | |
+| Depth 256, momentum 0.8 | 13,800 | 54 | 19 | | | |
+| FedAdam, 64 a round | 5,700 | 89 | | 48 | 40 | 34 |
+| FedAdam, 128 | 6,400 | 50 | | 36 | 27 | 20 |
+| FedAdam, 256 | 9,700 | 38 | | 41 | 27 | 16 |
+
+FedAdam has Nesterov momentum of 0.7, rates of 2, 3 and 3, and the threshold of 0.05. Each was run once, without a further sweep. It is far stronger than the earlier baseline, and needs fewer turnarounds and visits than any
+fixed depth. Depth 256 takes 0.54 of its best time at 1 Gb/s, for a goal of half, and twice its visits.
+
+These fixed depths are a prototype, with a sum of 5 and momentum. The product's fixed depth still has a sum of 1 and no momentum, because the control loop cannot lower the sum of a depth that divides its rate.
