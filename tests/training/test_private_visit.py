@@ -70,7 +70,7 @@ def with_privacy(settings, **fields):
 def test_step_shrinks_with_its_age_and_survives_rounding(trainer):
     settings = with_privacy(replace(SETTINGS, lookahead_depth=3), expected_batch_size=256)
     sizes = []
-    for age in (0, 3, settings.get_max_age(0)):
+    for age in (0, 3, 36):
         request = VisitRequest(WEIGHTS.values, WEIGHTS.grid_step, settings, 0, 0, math.inf, age=age)
         sizes.append(get_change_size(trainer.run_visit(request, PassTimer()).update))
     assert 0.2 * sizes[0] < sizes[1] < 0.35 * sizes[0]
