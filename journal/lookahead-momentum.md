@@ -40,11 +40,11 @@ The margin is about that of the noise, and the minutes are within 3 of the limit
 
 - **pythia-14m's labels miss it.** After 4,500 visits and 117 turnarounds the loss is 0.214 against 0.182, and the accuracy 93.4% against 94.2%. With a topic that only the slow sites have,
   they are 0.198 against 0.182 and 94.7% against 94.3%, and the control loop stretched the run to 145 turnarounds.
-- **SmolLM2-135M ran only in part,** with 2 rows. It was stable. Its text loss after 1,500 visits was 2.781, against 2.780 for a sequential walk with 8 rows. Its labels had 92.9% near visit 1,600, and the sequential
-  walk about the same. Its first 400 visits were worse with a rate of 0.6, which counted against that rule, so it is no fully independent check.
+- **SmolLM2-135M ran only in part,** with 2 rows. It was stable. Its text loss after 1,500 visits was 2.781, against 2.780 for a sequential walk with 8 rows. Its labels had 94.4% after 1,960 visits, and the sequential
+  walk 93.1%. Its first 400 visits were worse with a rate of 0.6, which counted against that rule, so it is no fully independent check.
 - **Small consortia** lose a little at first. The text loss after 400 and 800 visits was 3.689 and 3.602 with 6 sites, against 3.679 and 3.585 sequentially. With 24 sites it was 3.740 and 3.601 against
   3.678 and 3.589, and at a sparsity of 16 it was 3.955 and 3.829 against 3.931 and 3.854. Those 800 visits took 130 turnarounds with 6 sites, and 47 with 24.
-- **A long run** of 52,000 visits on text, with 1 row, reached a depth of 255 in 402 turnarounds and a loss of 3.29. The control loop never had to act late in it.
+- **A long run** of 52,000 visits on text, with 1 row, reached a depth of 255 in 402 turnarounds and a loss of 3.29. It had the full depth at every score.
 - **Not run:** further seeds on labels, skew by size, text with skew by speed, `kernel`'s labels, and learning on real nodes. Their sequential baselines are stored.
   Eight real nodes ran 70 updates under the rule, which showed only that the overshoot reaches the records.
 
