@@ -62,6 +62,21 @@ def test_order_is_activated_without_the_lagging_acceptors(is_paused, lookahead_d
         assert "protocol level 2" in simulation.get_status(site).release_error
 
 
+def test_outdated_holder_of_a_paused_walk_hands_the_token_on():
+    simulation = MixedSimulation(12, range(9))
+    for _ in range(24):
+        resume_walk = simulation.authority.pause_walk()
+        simulation.loop.run_for(2)
+        if simulation.checker.chosen[-1].next_holder.site >= 9:
+            break
+        resume_walk()
+        simulation.wait_for_saves(1)
+    else:
+        pytest.fail("the walk never paused at an outdated holder")
+    simulation.order_upgrade()
+    assert simulation.loop.run_until(simulation.is_activated, 5)
+
+
 @pytest.mark.parametrize(
     ("site_count", "capable_sites", "last_site"),
     [

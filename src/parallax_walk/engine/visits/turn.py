@@ -122,7 +122,7 @@ class Turn:
         held_s = context.get_time() - self.received_at
         if context.manifest.serial > parent.manifest_serial:
             self._outcome = Outcome(Kind.MEMBERSHIP)
-        elif context.is_draining:
+        elif context.is_draining or context.upgrades.should_retire:
             self._outcome = Outcome(Kind.SKIP)
         elif rollback := self._publisher.get_pending_rollback(parent):
             self._start_rollback(rollback)
