@@ -58,6 +58,7 @@ What still delays the token is charged to a site, in the walk state: a leaky buc
 | A site returns with a debt | Otherwise it had two free turns after each exclusion |
 | A first delay of up to 5 s, or a first failed visit, is free | One regeneration, or one hung trainer, must not break the bound on the wait |
 | Only the first regeneration of a turn counts | On real nodes, one outage of 9 s took two elections, and the second charge kept a healthy holder off the route for 160 s |
+| A general cause shortens exclusions, and does not lift them | With all lifted, seven hung trainers of eight kept their turns, and the healthy site had one update in 5 s |
 | An unstable site has no free delay | Its stalls were the warning. With one, it delayed two more turns first |
 | Training as long as the previous visit is free | When all visits became 60 times as long, the median followed too slowly, and site after site was charged. The checker found it |
 | Training up to about ten times the median is free | A slow machine keeps its share |
@@ -66,6 +67,6 @@ What still delays the token is charged to a site, in the walk state: a leaky buc
 | A path's cost counts in the walk's time without its penalties | The 2 s penalty of an unstable link ran the clock ahead, and hid the very delay it stood for |
 
 What became worse: a site no longer returns 5 s after its suspensions end, but when its debt is paid or its node restarts. A second hang for the whole deadline costs a site 10 minutes, where it cost 8 rounds.
-A site that is suspended half of the time is now excluded, because each of its turns costs a second. Sites behind one congested link can all be excluded, up to a minority.
+A site that is suspended half of the time is now excluded, because each of its turns costs a second. Sites behind one congested link can all be excluded.
 
 A slow state disk still takes its own site off the route while a save is pending, because each token would add to its queue.

@@ -94,7 +94,8 @@ def test_holder_does_not_replace_a_dropped_early_visit_outside_its_training_hour
 def test_holder_gives_up_a_visit_that_never_ends(lookahead_depth):
     simulation = ScriptedSimulation(4, walk=WalkSettings(), lookahead_depth=lookahead_depth)
     trainer = simulation.hosts[0].trainer
-    # Only the next visit is lost.
+    # Only the next visit is lost, which the checker cannot know.
+    simulation.checker.eligibility.slowness.has_hidden_fault = True
     trainer.start_visit = lambda *arguments, **options: delattr(trainer, "start_visit")
     assert wait_for_event(simulation, "visit_failed") == 0
     simulation.wait_for_saves(8, timeout_s=10)

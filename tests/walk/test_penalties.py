@@ -45,6 +45,15 @@ def test_neither_an_earlier_process_nor_half_of_the_sites_are_excluded():
     assert list_exclusions(state, 0, frozenset(range(4))) == {}
 
 
+def test_general_cause_shortens_the_exclusions_and_leaves_a_site():
+    state = WalkState()
+    for site in (2, 3, 2, 3):
+        state = charge_delay(state, Holder(site, 77), 3000, 0)
+    assert list_exclusions(state, 1000, frozenset(range(4))) == {2: 5000, 3: 5000}
+    assert list_exclusions(state, 6000, frozenset(range(4))) == {}
+    assert list_exclusions(state, 1000, frozenset([2, 3])) == {}
+
+
 def test_state_keeps_the_largest_debts():
     state = WalkState()
     for site in range(100):

@@ -63,11 +63,20 @@ def find_exclusions(
     """Return the remaining milliseconds of each trainable site that is off the route.
 
     A restart ends an exclusion. If half of the sites or more would be excluded, the cause is a
-    general one, and none is.
+    general one. Each exclusion then lasts only as long as its delays, and some site always stays.
     """
-    exclusions = {
-        holder.site: excluded_until_ms - now_ms
-        for holder, _, excluded_until_ms in state.penalties
-        if excluded_until_ms > now_ms and holder.site in trainable and is_running(holder)
-    }
-    return exclusions if 2 * len(exclusions) < len(trainable) else {}
+    penalties = [
+        item
+        for item in state.penalties
+        if item.excluded_until_ms > now_ms
+        and item.holder.site in trainable
+        and is_running(item.holder)
+    ]
+    if 2 * len(penalties) < len(trainable):
+        return {holder.site: until_ms - now_ms for holder, _, until_ms in penalties}
+    exclusions = {}
+    for holder, paid_at_ms, until_ms in penalties:
+        debt_ms = paid_at_ms - until_ms
+        if (remaining_ms := until_ms - debt_ms + debt_ms // DEBT_FACTOR - now_ms) > 0:
+            exclusions[holder.site] = remaining_ms
+    return exclusions if len(exclusions) < len(trainable) else {}
