@@ -203,7 +203,10 @@ class Turn:
         site, parent = self._context.site, self.parent
         now_ms = parent.walk_time_ms + round(1000 * (self._context.get_time() - self._parent_time))
         walk = remove_paid_penalties(walk, now_ms)
-        walk = self.delays.charge_delays(walk, now_ms, has_failed=outcome.kind is Kind.SKIP)
+        # Without a sweep, neighboring hung sites would pass the token among themselves.
+        is_sweep = self._context.manifest.walk.policy == "sweep"
+        has_failed = is_sweep and outcome.kind is Kind.SKIP
+        walk = self.delays.charge_delays(walk, now_ms, has_failed)
         if outcome.turnaround_s is None:
             return walk
         turnaround_ms = math.ceil(1000 * outcome.turnaround_s)
