@@ -32,6 +32,8 @@ def test_depth_falls_while_visits_overshoot_and_returns_afterwards(monkeypatch):
     simulation = ScriptedSimulation(8, lookahead_depth="auto", delay_tolerance=0.02)
     assert measure_age(20) > 4 and set(levels) == {0}
     overshoot = 4.0
-    assert measure_age(30) < 2 and levels[-1] < -2
+    # The last 12 of these updates include visits that started before the depth had fallen.
+    assert measure_age(30) < 3 and levels[-1] < -2
     overshoot = 0.0
-    assert measure_age(80) > 4
+    assert measure_age(12) <= 1
+    assert measure_age(68) > 4
