@@ -149,7 +149,8 @@ def test_acceptors_fetch_the_diffs_that_were_lost():
 
 
 def test_token_is_regenerated_soon_if_two_authors_stop_with_their_records():
-    simulation = create_simulation(16)
+    # With 8 keepers among 25 sites, every tour has three other sites in a row.
+    simulation = create_simulation(25)
     keepers, traffic = {*list_keepers(simulation)}, Traffic(simulation)
     lost_records = {}
 
