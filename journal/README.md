@@ -128,3 +128,4 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Testing on separate machines](separate-machines.md)
 - [Checking the witness rule](checking-the-witness-rule.md)
 - [Witness rounds on 600 real nodes](witness-rounds-at-scale.md)
+- [The data plane on 600 real nodes](data-plane-at-scale.md)
