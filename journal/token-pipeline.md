@@ -181,7 +181,7 @@ That an earlier run leveled off at 13 a second, with one saturated machine, fits
 
 ### Whole runs at a margin of 4
 
-docs/lookahead.md has the table: 587% on five machines of 8 cores, and 566% with the faults on one of 32. The run with 1,032% had six machines
+The last section has the table: 587% on five machines of 8 cores, and 566% with the faults on one of 32. The run with 1,032% had six machines
 of 8 cores, no preconditioner, no spending table, a depth of 3 from step 0 and a mean age above the depth.
 
 - **Five machines.** The token stays in a region, so its trainers and followers load one machine in bursts. The visits overran by
@@ -196,3 +196,27 @@ of 8 cores, no preconditioner, no spending table, a depth of 3 from step 0 and a
   rate where the age is the limit. Acceptors would have to keep the first fetch's weights. Not built.
 - **Sites start earlier than an overloaded token needs,** and each costs a copy of every diff. A rule on the results' waiting time
   could cut that, but must not mistake unequal machines for overload. Not built.
+
+## The manual's figures for this pipeline
+
+A sequential walk saves 1.5 updates a second. These are single runs of 600 nodes for 15 minutes from step 0, with
+`--lookahead-depth auto`, the default settings and readers. Neither had a violation.
+
+| | `consortium-private` | `consortium-private-faults` |
+|---|---|---|
+| Commit | `66e0278` | `746e729` |
+| Machines for the sites | five of 8 cores | one of 32 cores, with about one taken by another job |
+| **Share of the sequential ceiling** | **587%** | **566%** |
+| Updates a second after the first five minutes | 10.3 | 10.9 |
+| Host CPU | 69%, and 87% on the busiest | 87% |
+| Bytes on all links per update | 23 MB | 22 MB |
+| Versions published | 7 | 6 |
+| Reads: answered, p99 | all, 2.1 s | 98.7%, 1.6 s |
+| Stall after a fault | | 0.6 to 3.5 s |
+
+**The shared CPUs limit both runs.** An update costs 2 to 3 core-seconds over all sites, and finished visits waited
+0.8 s for the token. In the simulator, on the same links without a CPU limit, readers or versions, the walk saves 10 updates a second at depth 7, 17 at
+depth 16 and 23 at depth 24, with `region_mixing=local`. No run has had a machine for each site.
+
+After a kill at depth 20, the longest wait for a save was 0.64 s at the median and 1.66 s at the 99th percentile, over 55 kills on
+one machine at 94% CPU that other jobs also used (`benchmarks.faults.failover --lookahead-depth 20 --kills-only`, at `c43f2b6`).
