@@ -76,3 +76,51 @@ Every target but that for dropped visits is missed, and the tail of the reads is
 The first run shows a starved host. Almost nothing was saved for 60 s, with 155 fetch timeouts and 78 trainer failures.
 Its share of dropped visits counts only visits that started earlier than the longest wait for a save before the end, so
 it weights that phase heavily. Those visits were charged all the same.
+
+## Long visits, after the first fixes
+
+`d71f9a54` raises a fixed depth gradually, waits longer for a checkpoint and has longer runs within a region. These
+changes were not timed separately. Release 0.5.0 ran alternately on the same scenario file, with
+`--lookahead-depth 24 --duration-s 60`. It reaches its limit of 24 sites within the first half of that time.
+
+    parallax bench scenarios/fleet-long-visits.json --lookahead-depth 320 --duration-s 160 --output results
+    python -m benchmarks.handoff.token_times results scenarios/fleet-long-visits.json --from-s 80
+
+| | 0.5.0 | `d71f9a54` | target |
+|---|---|---|---|
+| CPU wait, s | 237, 18, 13 | 105, 79, 20 | |
+| sites computing, second half | 24, 24, 25 | 31, 102, 104 | 200 |
+| sites computing, whole run | 18, 18, 18 | 20, 71, 70 | |
+| saved updates a second, second half | 2.0, 2.0, 2.2 | 2.9, 9.3, 9.7 | about 17.4 |
+| bytes per update, MB | 22.0, 22.2, 22.3 | 45.5, 17.6, 17.9 | |
+| cores in use | 12.5, 11.3, 10.9 | 22.3, 25.1, 24.5 | |
+| memory, GB | 29, 28, 28 | 60, 52, 68 | |
+| read p99, whole run, s | 0.86, 0.65, 0.42 | 9.3, 4.7, 8.4 | |
+| read p99, second half, s | 0.43, 0.30, 0.39 | 10.3, 2.9, 2.5 | |
+| read median, second half, s | 0.12, 0.11, 0.11 | 0.69, 0.51, 0.38 | |
+| reads answered, % | 100, 100, 100 | 97.7, 98.6, 99.8 | |
+| dropped visits, % | not reported | 2.6, 0, not computed | 1 |
+| `fetch_timed_out` events | | 16, 1, 0 | |
+
+The figures of 0.5.0 for the second half, and all those for reads in it, were counted from `events.jsonl` and
+`history.jsonl`.
+
+- The fetch timeouts are nearly gone, but the rate did not rise. The first series ran on another host and 10 s longer,
+  so the fall from 114 to 103 sites is no evidence of a loss.
+- A wrong guess: longer runs within a region were modeled to cut a hop's link delay from about 30 to 10 ms. In the second
+  and third run the token's path still took 54 to 55 ms, and a slot 100 to 104 ms. Results waited 15 to 17 s for the token.
+- Reads are slower than in 0.5.0 after the start too.
+- The first run stalled repeatedly without a fault: its saves a second in each 20 s were 0, 0, 0, 3, 0, 4, 6 and 1.
+  A pass took 1.9 s on average, a save 4.3 s, and three trainers failed. The cause is unknown. The host was 70% busy
+  on average, and the CPU wait was near that of the second run.
+
+## What remains
+
+1. The token's slot: 100 ms against the 57 that 200 sites need, and 62 ms against the 40 that 25 updates a second
+   need. The path has not been split into link delay, scheduling and computation at this size, and the
+   18 to 38 ms before the proposal are unexplained. A run on separate machines would show how much is due to the shared host.
+2. One run of three was far worse in each series. It was always the first on a fresh host, and the one with the most
+   CPU wait.
+3. The latency of reads, and the bytes of checkpoints that go to one or two sites.
+
+Not measured at this size: depth 0, faults, short visits after `7a35fb49`, and runs long enough to publish a version.
