@@ -1,5 +1,7 @@
 """The OpenAI-compatible endpoints, through the official client."""
 
+import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import openai
@@ -31,6 +33,22 @@ def test_completion_names_its_version(start_server):
     assert (answer.usage.prompt_tokens, answer.usage.total_tokens) == (5, 7)
     expected = GenerationRequest("fièvre 発熱", None, 7, 0.5, 1.0, ("\n",), 3)
     assert [replace(item, client_id=0) for item in server.inference.requests] == [expected]
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_server_timing_shows_the_wait_for_a_quorum(start_server, is_stream):
+    server = start_server()
+    server.backend.quorum_replied.clear()
+    with ThreadPoolExecutor() as executor:
+        response = executor.submit(server.post_completion, stream=is_stream)
+        wait_until(lambda: server.inference.requests)
+        time.sleep(0.1)
+        server.backend.quorum_replied.set()
+    phases = re.findall(r"(\w+);dur=(\d+)", response.result().headers["Server-Timing"])
+    names, durations_ms = [name for name, _ in phases], [int(value) for _, value in phases]
+    assert names == ["weights", "first_token", "version", "total"]
+    assert durations_ms == sorted(durations_ms)
+    assert durations_ms[2] >= 100
 
 
 def test_chat_converts_roles_and_content_parts(start_server):

@@ -46,7 +46,9 @@ class AnswerFormatter:
         answer: RunningAnswer,
         is_chat: bool,
         connection: Connection,
+        arrival_time: float,
     ) -> None:
+        self._arrival_time = arrival_time
         self._answer, version = answer, answer.version
         self._connection = connection
         self._request = request
@@ -94,6 +96,18 @@ class AnswerFormatter:
     def format_body(self, choices: list[JsonObject], includes_usage: bool) -> JsonObject:
         usage = self._count_usage() if includes_usage else None
         return {**self._common_fields, "choices": choices, "usage": usage}
+
+    def format_headers(self, content_type: str) -> dict[str, str]:
+        """Each duration in `Server-Timing` starts at the request's arrival, as phases overlap."""
+        times = self._answer.phase_times | {"total": time.monotonic()}
+        return {
+            "Content-Type": content_type,
+            STEP_HEADER: str(self._answer.version.step),
+            "Server-Timing": ", ".join(
+                f"{name};dur={1000 * (end_time - self._arrival_time):.0f}"
+                for name, end_time in times.items()
+            ),
+        }
 
     def record_usage(self, record: AccessRecord) -> None:
         counts = self._answer.count_tokens(self._request.choices_per_prompt)
@@ -158,6 +172,7 @@ class CompletionRoutes:
         }
 
     async def _answer_request(self, request: web.Request, is_chat: bool) -> web.StreamResponse:
+        arrival_time = time.monotonic()
         body = await read_body(request, self._config.max_request_bytes)
         logged = request[LOGGED_KEY]
         logged.check_log()
@@ -174,7 +189,8 @@ class CompletionRoutes:
             )
             stack.enter_context(self._memory.reserve_memory(parsed.generations))
             async with self._reader.start_answer(parsed, max_wait_s) as answer:
-                formatter = AnswerFormatter(parsed, answer, is_chat, get_connection(request))
+                connection = get_connection(request)
+                formatter = AnswerFormatter(parsed, answer, is_chat, connection, arrival_time)
                 logged.set_version(answer.version)
                 try:
                     if parsed.is_stream:
@@ -200,9 +216,9 @@ async def collect_answer(
     # Joining the choices into one body of up to 100 MB would block the event loop.
     envelope = msgspec.json.encode(formatter.format_body([], includes_usage=True))
     prefix, opening, suffix = envelope.partition(b'"choices":[')
-    headers = {"Content-Type": "application/json", STEP_HEADER: str(answer.version.step)}
     formatter.record_usage(request[LOGGED_KEY].record)
     await request[LOGGED_KEY].write_ahead(status=200)
+    headers = formatter.format_headers("application/json")
     return await send_body(request, [prefix + opening, *parts, suffix], headers)
 
 
@@ -210,10 +226,7 @@ async def stream_answer(
     request: web.Request, answer: RunningAnswer, formatter: AnswerFormatter, includes_usage: bool
 ) -> web.StreamResponse:
     """Send server-sent events. Headers wait for the first chunk, so early errors keep a status."""
-    response = web.StreamResponse(
-        headers={"Content-Type": "text/event-stream", STEP_HEADER: str(answer.version.step)}
-    )
-
+    response = web.StreamResponse()
     events, logged = bytearray(), request[LOGGED_KEY]
 
     def append_event(body: JsonObject) -> None:
@@ -223,6 +236,7 @@ async def stream_answer(
         if not response.prepared:
             formatter.record_usage(logged.record)
             await logged.write_ahead()
+            response.headers.update(formatter.format_headers("text/event-stream"))
             await response.prepare(request)
         await write_data(request, response, bytes(events))
         events.clear()

@@ -30,6 +30,8 @@ class RunningAnswer:
         self, reader: "Reader", version: Version, generations: Sequence[GenerationRequest]
     ) -> None:
         self.version = version
+        # The monotonic time at which each phase ended, for the `Server-Timing` header.
+        self.phase_times: dict[str, float] = {}
         self._reader = reader
         self._last_chunks: dict[int, GenerationChunk] = {}
         self._queue: asyncio.Queue[tuple[int, GenerationChunk] | Exception] = asyncio.Queue()
@@ -86,10 +88,12 @@ class RunningAnswer:
     async def _generate_choice(self, index: int, generation: GenerationRequest) -> None:
         try:
             weights = await self._reader.load_weights(self.version)
+            self.phase_times.setdefault("weights", time.monotonic())
             async with aclosing(self._reader.inference.generate(weights, generation)) as chunks:
                 async for chunk in chunks:
                     self._reader.admission.record_chunk(chunk)
-                    self._reader.last_token_time = time.monotonic()
+                    now = self._reader.last_token_time = time.monotonic()
+                    self.phase_times.setdefault("first_token", now)
                     self._last_chunks[index] = chunk
                     self._queue.put_nowait((index, chunk))
         except Exception as error:
@@ -159,6 +163,7 @@ class Reader:
                     if answer is not None:
                         answer.cancel_tasks()
                     answer = RunningAnswer(self, version, request.generations)
+            answer.phase_times["version"] = time.monotonic()
             if self._waiting.abort_error is not None:
                 raise self._waiting.abort_error
             self._answers.add(answer)
