@@ -34,6 +34,8 @@ class Read(msgspec.Struct, tag="read", tag_field="event", frozen=True):
     min_step: int | None = None
     # The HTTP status, or None if no response arrived.
     status: int | None = None
+    # The durations in the response's `Server-Timing` header.
+    server_ms: dict[str, int] = {}
 
 
 class FiredFault(msgspec.Struct, tag="fault", tag_field="event", frozen=True):
