@@ -4,6 +4,7 @@ import statistics
 
 from msgspec.structs import replace
 
+from parallax_walk.cli.status import format_status
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -31,9 +32,13 @@ def test_depth_falls_while_visits_overshoot_and_returns_afterwards(monkeypatch):
     monkeypatch.setattr(SimulatedTrainer, "start_visit", start_overshooting_visit)
     simulation = ScriptedSimulation(8, lookahead_depth="auto", delay_tolerance=0.02)
     assert measure_age(20) > 4 and set(levels) == {0}
+    assert "depth 6, control level 0.0\n" in format_status(simulation.get_status(0))
     overshoot = 4.0
     # The last 12 of these updates include visits that started before the depth had fallen.
     assert measure_age(30) < 3 and levels[-1] < -2
+    status = simulation.get_status(0)
+    assert status.lookahead_depth < 6 and status.depth_level < -2
+    assert "updates oscillated" in format_status(status)
     overshoot = 0.0
     assert measure_age(12) <= 1
     assert measure_age(68) > 4

@@ -98,12 +98,13 @@ def test_step_against_the_displacement_is_a_positive_overshoot_at_any_rate():
 
 
 @pytest.mark.parametrize("sparsity", [1, 4])
-def test_trainer_repeats_its_own_last_displacement_within_the_norm_limit(tmp_path, sparsity):
+def test_restarted_trainer_repeats_the_last_displacement_within_the_norm_limit(tmp_path, sparsity):
     notes = open_notes(NotesConfig(synthetic=SyntheticNotesConfig(seed=1, note_count=20_000)))
     trainer = PrivateTrainer(load_model(MODEL), notes, PrivacyBudget(tmp_path / "budget"), False)
     settings, buffer = with_sparsity(sparsity), INITIAL.values.copy()
     request = create_request(INITIAL, 1000, settings, data_position=0)._replace(values=buffer)
     first = trainer.run_visit(request, PassTimer())
+    trainer = PrivateTrainer(load_model(MODEL), notes, PrivacyBudget(tmp_path / "budget"), False)
     # The worker's shared memory is overwritten for each visit.
     buffer[:] = MOVED.values
     request = request._replace(step=request.step + 25, data_position=1)

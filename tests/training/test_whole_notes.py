@@ -99,15 +99,23 @@ def test_default_deadline_follows_the_length_unless_it_was_set():
         return manifest.walk.visit_deadline_s
 
     long, short = "training.sequence_length=4096", "training.sequence_length=256"
-    assert get_deadline_s([]) == get_deadline_s([long], short) == 30
+    sequential, auto = "training.lookahead_depth=0", "training.lookahead_depth=auto"
+    assert get_deadline_s([sequential]) == get_deadline_s([sequential, long], short) == 30
+    assert get_deadline_s([auto]) == get_deadline_s([sequential], auto) == 131
     assert get_deadline_s([long]) == get_deadline_s([], long) == 2097
     assert get_deadline_s([long, "walk.visit_deadline_s=45"], short) == 45
     assert get_deadline_s([long], "walk.visit_deadline_s=45", "walk.paused=true") == 45
     assert get_deadline_s([long, "training.privacy.enabled=false"]) == 131
 
 
-def test_visit_of_minutes_keeps_its_batch_under_the_default_deadline(tmp_path, monkeypatch):
-    settings = create_initial_settings(["training.sequence_length=1024"], 0.05)
+@pytest.mark.parametrize(
+    ("assignment", "min_step_s"),
+    [("training.sequence_length=1024", 240), ("training.lookahead_depth=auto", 60)],
+)
+def test_long_visit_keeps_its_batch_under_the_default_deadline(
+    tmp_path, monkeypatch, assignment, min_step_s
+):
+    settings = create_initial_settings([assignment], 0.05)
     monkeypatch.setattr(step.PrivateSteps, "measure_token_s", lambda *_: 1 / 1100)
     notes = NoteDataset(ListCorpus(["cough " * 4000] * 20_000))
     trainer = PrivateTrainer(load_model(MODEL), notes, PrivacyBudget(tmp_path / "budget"), False)
@@ -116,7 +124,7 @@ def test_visit_of_minutes_keeps_its_batch_under_the_default_deadline(tmp_path, m
         settings.training, 0.0, settings.walk.visit_deadline_s
     )
     assert (site.expected_batch_size, is_slow) == (pytest.approx(256, abs=1), False)
-    assert step_s > 240
+    assert step_s > min_step_s
 
 
 @pytest.mark.parametrize("batch_size", [1, 4])

@@ -11,9 +11,13 @@ _MAX_DEADLINE_S = 86_400
 
 
 def compute_default_deadline_s(settings: TrainingSettings) -> float:
-    """Rows beyond the default length get the time for a whole batch of them."""
+    """Return the time for a whole batch, unless a hung worker would hold the token that long.
+
+    It would without lookahead, where only rows beyond the default length get that time.
+    """
     min_deadline_s = WalkSettings().visit_deadline_s
-    if settings.sequence_length <= TrainingSettings().sequence_length:
+    is_short = settings.sequence_length <= TrainingSettings().sequence_length
+    if is_short and not settings.lookahead_depth:
         return min_deadline_s
     row_count = settings.batch_size * settings.gradient_accumulation_steps
     if settings.privacy.enabled:

@@ -13,9 +13,9 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from parallax_walk.adapter.update import gather_blocks
 from parallax_walk.adapter.weights import IntegerArray, create_initial_weights
 from parallax_walk.config.model import LOOKAHEAD_RATE_SHARE, ModelSpec
+from parallax_walk.training.checkpoint_file import Checkpoint
 from parallax_walk.training.privacy import step_size
 from parallax_walk.training.trainer import VisitRequest
 
@@ -29,17 +29,6 @@ _MAX_MOMENTUM_RATIO = 0.5
 _MIN_SIGNAL = 256
 # The noise tolerance that is assumed for a model that was not measured, in learning rates.
 _DEFAULT_TOLERANCE_RATIO = 5
-
-
-class Checkpoint(NamedTuple):
-    """The weights on which a visit trained."""
-
-    values: IntegerArray
-    grid_step: float
-    update_count: int
-    # The generation and the rollback serial. A displacement across a change of either is not
-    # the result of updates, and must not be repeated.
-    history: tuple[int, int]
 
 
 class VisitRule(NamedTuple):
@@ -93,7 +82,7 @@ def plan_rule(
         return VisitRule(step_size.get_damping_threshold(request.step))
     threshold = step_size.get_damping_threshold(request.step, MIN_DAMPING_THRESHOLD)
     rule = VisitRule(threshold, LOOKAHEAD_RATE_SHARE)
-    if previous is not None and previous.history == current.history:
+    if previous and previous.history == current.history and previous.has_blocks(block_indices):
         lap_length = max(current.update_count - previous.update_count, request.age + 1)
         if lap_length <= LOOKAHEAD_RATE_SHARE * settings.get_tolerated_visit_count(request.step):
             # All sites together are within the delay tolerance at the full rate.
@@ -115,7 +104,5 @@ def plan_rule(
 
 
 def _read_blocks(checkpoint: Checkpoint, block_indices: IntegerArray | None) -> NDArray[np.float32]:
-    values = checkpoint.values
-    if block_indices is not None:
-        values = gather_blocks(values, block_indices)
+    values = checkpoint.select_blocks(block_indices).values
     return np.multiply(values, checkpoint.grid_step, dtype=np.float32)
