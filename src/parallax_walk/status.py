@@ -181,6 +181,10 @@ class NodeStatus(msgspec.Struct, frozen=True):
     inference_error: str | None = None
     # Why and how the walk is slowed to save privacy budget. None at full speed.
     pacing_notice: str | None = None
+    # The sites that train besides the holder, or None without lookahead.
+    lookahead_depth: int | None = None
+    # The binary logarithm of the control loop's factor on that depth. Negative after oscillation.
+    depth_level: float = 0.0
     # The level of the newest record, that which the manifest orders, and this release's highest.
     protocol_level: int = 1
     ordered_protocol_level: int = 1

@@ -44,6 +44,18 @@ def format_protocol_level(status: NodeStatus) -> str:
     return text
 
 
+def format_lookahead(status: NodeStatus) -> str:
+    if status.lookahead_depth is None:
+        return ""
+    text = f"depth {status.lookahead_depth}, control level {status.depth_level:z.1f}"
+    if status.depth_level < -0.05:
+        text += (
+            "; updates oscillated, so depth and momentum are reduced. If this lasts, lower "
+            "training.learning_rate"
+        )
+    return text
+
+
 def format_status(status: NodeStatus) -> str:
     trainer_state = "ready" if status.is_trainer_ready else "loading the model"
     expiry = status.certificate_expiry
@@ -54,6 +66,7 @@ def format_status(status: NodeStatus) -> str:
         "walk": "running" if status.pause_reason is None else f"paused: {status.pause_reason}",
         "required sites": format_required_sites(status),
         "step": f"{status.step} (published: {status.published_step})",
+        "lookahead": format_lookahead(status),
         "pace": status.pacing_notice,
         "evaluating": f"step {status.evaluating_step}" if status.evaluating_step else "",
         "publication": status.publication_notice,

@@ -54,6 +54,8 @@ def get_node_status(
         evaluating_step=anchor.staged.step if is_verdict_pending(anchor) else None,
         publication_notice=site.publisher.get_notice(),
         pacing_notice=None if pause else describe_pace(schedule.pace),
+        lookahead_depth=schedule.depth if schedule.has_lookahead else None,
+        depth_level=schedule.record.depth_level,
         evaluation_error=site.publisher.evaluations.error,
         has_manifest_conflict=context.manifest_conflict is not None,
         voter_id=context.voter.voter_id,

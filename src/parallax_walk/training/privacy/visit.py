@@ -17,6 +17,7 @@ from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import Visit
 from parallax_walk.training import momentum
+from parallax_walk.training.checkpoint_file import CheckpointFile
 from parallax_walk.training.padding import DEADLINE_GRACE_S, PassTimer
 from parallax_walk.training.privacy import step_size
 from parallax_walk.training.privacy.accountant import create_filter
@@ -89,7 +90,6 @@ class PrivateTrainer:
         self._settings = TrainingSettings()
         self._committed_visit_count = 0
         self._plan: VisitPlan | None = None
-        self._checkpoint: momentum.Checkpoint | None = None
         self._executor = ThreadPoolExecutor(1, "charge")
         # The first job starts the thread, which would delay the first visit.
         self._executor.submit(lambda: None)
@@ -105,7 +105,8 @@ class PrivateTrainer:
         # The mean of k independent notes has sqrt(k) times the signal of one.
         signal = site.signal * math.sqrt(layout.note_count)
         size = step_size.select_step_size(settings, parameter_count, signal)
-        indices = step_size.draw_block_indices(parameter_count, size.block_count)
+        checkpoint_file = CheckpointFile(self._budget.path, self._model.spec, settings)
+        indices = checkpoint_file.draw_block_indices(size.block_count)
         plan = VisitPlan(
             settings,
             data_position,
@@ -128,8 +129,10 @@ class PrivateTrainer:
                 f"a step of {plan.step_s:.1f} s no longer fits walk.visit_deadline_s, so it was "
                 "neither started nor charged"
             )
-        settings = plan.settings
-        rule = self._plan_rule(request, plan)
+        settings, spec = plan.settings, self._model.spec
+        checkpoint_file = CheckpointFile(self._budget.path, spec, settings)
+        previous = checkpoint_file.load_checkpoint()
+        rule = momentum.plan_rule(spec, request, previous, plan.block_indices, plan.site.signal)
         delta_step = step_size.get_grid_step(settings, self._count_parameters(), request.step)
         delta_step *= rule.rate_share
         grid = select_update_grid(self._model.spec, request.values, request.grid_step, delta_step)
@@ -167,6 +170,7 @@ class PrivateTrainer:
             settings, self._count_parameters(), request.step, len(changes), request.age
         )
         check_update(update, limit)
+        checkpoint_file.store_checkpoint(momentum.create_checkpoint(request))
         if request.defers_charge:
             for step_index in range(len(changes)):
                 spent = self._charge_step(plan, step_index)
@@ -199,13 +203,6 @@ class PrivateTrainer:
         finally:
             wait([charge])
         return direction, charge.result()
-
-    def _plan_rule(self, request: VisitRequest, plan: VisitPlan) -> momentum.VisitRule:
-        """Also keep the weights of `request` for the next visit's rule."""
-        previous, current = self._checkpoint, momentum.create_checkpoint(request)
-        self._checkpoint = current and current._replace(values=current.values.copy())
-        spec, signal = self._model.spec, plan.site.signal
-        return momentum.plan_rule(spec, request, previous, plan.block_indices, signal)
 
     def _run_step(
         self, plan: VisitPlan, timer: PassTimer, damping_threshold: float, is_charged: bool
