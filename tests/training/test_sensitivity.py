@@ -79,6 +79,8 @@ def test_one_unit_changes_the_sum_by_its_own_clipped_gradient(
         for _ in range(UNIT_COUNT * NOTES_PER_UNIT)
     ]
     corpus = ListCorpus(list(texts), notes_per_unit=NOTES_PER_UNIT)
+    # A draw that overruns its reserved time is repeated, with other random numbers.
+    monkeypatch.setattr(sampling, "time", corpus.clock)
     model = create_sensitive_model(tmp_path, architecture, dtype, attention, device)
     steps = create_steps(corpus, model)
     monkeypatch.setattr(step, "plan_layout", lambda *_: Layout(SHAPES, 1e9, packed_length))
