@@ -59,17 +59,12 @@ def collect_samples(events, scenario, from_s):
     return samples
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("output_directory", type=Path)
-    parser.add_argument("scenario", type=Path)
-    parser.add_argument("--from-s", type=float, default=40.0)
-    arguments = parser.parse_args()
-    report = json.loads((arguments.output_directory / "report.json").read_text())
-    scenario = load_scenario(arguments.scenario, report["duration_s"])
-    with (arguments.output_directory / "events.jsonl").open() as lines:
+def print_times(output_directory, scenario_file, from_s):
+    report = json.loads((output_directory / "report.json").read_text())
+    scenario = load_scenario(scenario_file, report["duration_s"])
+    with (output_directory / "events.jsonl").open() as lines:
         events = list(map(json.loads, lines))
-    samples = collect_samples(events, scenario, arguments.from_s)
+    samples = collect_samples(events, scenario, from_s)
     for name, values in sorted(samples.items()):
         print(f"{name}: {mean(values):.0f}, {median(values):.0f} ({len(values)})")
     summary = json.dumps({key: report.get(key) for key in REPORT_KEYS})
@@ -80,8 +75,17 @@ def main():
     counts = Counter(item["t"] // INTERVAL_S for item in events if item["event"] == "saved")
     rates = [counts[index] / INTERVAL_S for index in range(int(scenario.duration_s // INTERVAL_S))]
     print(f"saves a second in each {INTERVAL_S} s:", *(f"{rate:.0f}" for rate in rates))
-    rate = len(samples["slot with update"]) / (scenario.duration_s - arguments.from_s)
+    rate = len(samples["slot with update"]) / (scenario.duration_s - from_s)
     print(f"turnaround {(mean(samples['age']) + 1) / rate:.3f} s, {rate:.2f} updates/s")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("scenario", type=Path)
+    parser.add_argument("--from-s", type=float, default=40.0)
+    arguments = parser.parse_args()
+    print_times(arguments.output_directory, arguments.scenario, arguments.from_s)
 
 
 if __name__ == "__main__":
