@@ -74,7 +74,7 @@ been published. In 0.5.0 the receiver's disk would have had everything. The guar
 | **Keep the learner all the time** | One more copy of each diff. It gets them from the authors, so it needs no acceptor |
 
 The same test now resumes without an operator. If the learner's disk is lost too, the loss reaches back to a former acceptor or a version, where 0.5.0 lost only the last
-saves. The receivers' diffs could close that, and nothing reads them yet except an acceptor's request for a single diff.
+saves. [diff-backups.md](diff-backups.md) closes that with the first option after all.
 
 ## What each change gains
 

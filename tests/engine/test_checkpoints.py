@@ -84,7 +84,9 @@ def test_cohort_shares_one_delta_from_its_previous_checkpoint(monkeypatch, no_ta
     assert all(chunk.is_checkpoint for _, chunk in chunks)
     assert max(Counter(site for site, _ in chunks).values()) <= 2
     assert len({(chunk.weights_hash, chunk.base_hash) for _, chunk in chunks}) < len(chunks) / 2
-    assert all((site, chunk.base_hash) in earlier for site, chunk in chunks)
+    for site, chunk in chunks:
+        assert (site, chunk.base_hash) in earlier
+        earlier.add((site, chunk.weights_hash))
 
 
 def test_mean_age_is_the_depth_and_no_barrier_forms(monkeypatch, has_tail):

@@ -11,7 +11,13 @@ from msgspec.structs import replace
 from parallax_walk.engine import messages
 from parallax_walk.engine.checkpoints.messages import StartNotice
 from parallax_walk.engine.consensus.writer import MAX_UNWRITTEN_ROW_COUNT
-from parallax_walk.engine.log.messages import DiffRequest, GapRequest
+from parallax_walk.engine.log.messages import (
+    DiffBackupRequest,
+    DiffRequest,
+    GapRequest,
+    StoredDiffRequest,
+    WeightsBackupRequest,
+)
 from parallax_walk.engine.reservations.messages import ProvisionalGuarantee, TableRequest
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
 from parallax_walk.overlay.router import Envelope
@@ -111,6 +117,9 @@ class FuzzedNetwork:
         network.send(peer, messages.WeightsRequest(1, [b"unknown"], [], 1))
         network.send(peer, messages.Resign([b"unknown"]))
         network.send(peer, GapRequest(record.slot, record.slot + 1))
+        network.send(peer, StoredDiffRequest(record.weights_hash))
+        network.send(peer, DiffBackupRequest(simulation.checker.chosen[record.slot - 1], record))
+        network.send(peer, WeightsBackupRequest(simulation.hosts[site].engine.replica.committed))
         simulation.loop.run_for(1)
 
     def choose_frame(self, message_type):

@@ -284,24 +284,6 @@ def test_recovery_record_publishes_no_new_weights_and_renumbers_after_a_loss(
     assert record.staged.weights_hash == record.weights_hash == weights.weights_hash
 
 
-@pytest.mark.parametrize(
-    ("options", "sources", "staged_step"),
-    [
-        ({}, [b"new", b"old"], 2),
-        ({"has_linear_hash": True}, [b"new", b"old"], 1),
-        ({"has_linear_hash": True}, [b"new"], 2),
-    ],
-)
-def test_recovery_stages_a_linear_hash_only_if_the_published_weights_are_lost(
-    options, sources, staged_step
-):
-    published, weights = Version(1, b"old", 0), Version(2, b"new", 0)
-    parent = append_record(COMMITTED, weights_hash=b"new", published=published).entries[-1]
-    sources = dict.fromkeys(sources, 0)
-    entry = create_entry(parent, weights, sources, **options)
-    assert entry.record.staged.step == staged_step
-
-
 BASELINE, VERIFIED, PUBLISHED = (Version(step, b"%d" % step, 0) for step in (1, 2, 3))
 REVIEW = Review(
     baseline=BASELINE, verified=VERIFIED, next_measurement_step=9, consecutive_held_count=1

@@ -90,6 +90,9 @@ class Site:
     def get_inventory(self):
         return Inventory()
 
+    def list_detached_diffs(self):
+        return {}
+
     def list_available_weights(self, recent_hashes):
         return sorted(self.disk.weights_hashes | self.cached_hashes.intersection(recent_hashes))
 

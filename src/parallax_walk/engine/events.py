@@ -182,6 +182,16 @@ class CommitteeReplaced(Event, frozen=True):
     acceptors: list[str]
 
 
+class RebuildStarted(WarningEvent, frozen=True):
+    """No reachable disk has the newest weights, but the sites have the diffs that lead there."""
+
+    diff_count: int
+
+
+class WeightsRebuilt(Event, frozen=True):
+    diff_count: int
+
+
 class RestoreDetected(WarningEvent, frozen=True):
     slot: int
     cause: str

@@ -71,6 +71,9 @@ class Environment(Protocol):
     def has_stored_diff(self, weights_hash: bytes) -> bool:
         """Return whether the disk has the staged diff that leads to these weights."""
 
+    def list_detached_diffs(self) -> dict[bytes, bytes]:
+        """Return the base of each diff on the disk whose base is not, by the hash of its result."""
+
     def list_available_weights(self, recent_hashes: Iterable[bytes]) -> list[bytes]:
         """Return the hashes of the weights on disk, and those of `recent_hashes` in memory."""
 

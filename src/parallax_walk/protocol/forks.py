@@ -63,7 +63,7 @@ def is_ancestry_hidden(older: Record, newer: Record) -> bool:
     """Return whether `newer` shows neither that it extends `older`, nor a conflict."""
     if older.generation != newer.generation or is_root(older):
         return False
-    is_unknown = _get_election_id(newer, older.slot) is None
+    is_unknown = get_election_id(newer, older.slot) is None
     return is_unknown and newer.parent_hash != older.hash and not is_conflict(older, newer)
 
 
@@ -95,7 +95,7 @@ def find_common_slot(first: Record, second: Record) -> int:
     for record in (first, second):
         slots.update([record.election_slot - 1], (item - 1 for item, _ in record.earlier_elections))
     for slot in sorted(slots, reverse=True):
-        ids = {_get_election_id(first, slot), _get_election_id(second, slot)}
+        ids = {get_election_id(first, slot), get_election_id(second, slot)}
         if slot <= last_slot and None not in ids and len(ids) == 1:
             return slot
     return -1
@@ -110,7 +110,7 @@ def is_on_line(record: Record, descendant: Record) -> bool:
     """Like `is_ancestor` for records that need not be committed: it takes a shared election."""
     return (
         0 < record.election_slot <= record.slot <= descendant.slot
-        and _get_election_id(descendant, record.slot) == record.election_id
+        and get_election_id(descendant, record.slot) == record.election_id
         and (record.generation, record.step_offset)
         == (descendant.generation, descendant.step_offset)
     )
@@ -118,10 +118,10 @@ def is_on_line(record: Record, descendant: Record) -> bool:
 
 def _get_election_ids(first: Record, second: Record) -> set[int | None]:
     slot = min(first.slot, second.slot)
-    return {_get_election_id(first, slot), _get_election_id(second, slot)}
+    return {get_election_id(first, slot), get_election_id(second, slot)}
 
 
-def _get_election_id(record: Record, slot: int) -> int | None:
+def get_election_id(record: Record, slot: int) -> int | None:
     """Return the `election_id` of the ancestor in `slot`, or None if `record` does not list it."""
     if record.election_slot <= slot:
         return record.election_id

@@ -87,6 +87,7 @@ class WitnessRequest(Message, frozen=True, tag=60):
     call_id: int
     committed: Chain
     # The number of sites that have reported the weights of `committed` on their disks.
+    # It is 0 unless the sites outside the log could rebuild them too.
     keeper_count: int = 0
 
 

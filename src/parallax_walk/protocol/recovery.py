@@ -73,7 +73,6 @@ def create_recovery_entry(
     generation: int,
     manifest_serial: int,
     step_offset: int,
-    has_linear_hash: bool = False,
     dropped_order_serial: int = 0,
     choices: RecoveryDetails = NO_CHOICES,
     previous_lossy_generation: int = 0,
@@ -85,8 +84,7 @@ def create_recovery_entry(
 
     After a possible `loss`, readers may have seen any step of an earlier generation. The weights
     and the newest surviving one of `versions` then get steps from `step_offset` on.
-    Unpublished weights are staged. If they have a linear hash, a holder stages them later, unless
-    no published version is left to serve. `choices` names the histories that are kept.
+    Unpublished weights are staged. `choices` names the histories that are kept.
     A version with `dropped_target_hash` replaces a newest one that precedes the dropped order.
     """
     parent, weights = point.parent.record, point.weights
@@ -127,7 +125,6 @@ def create_recovery_entry(
     version = Version(
         step, weights.weights_hash, parent.walk_time_ms, step_offset=published.step_offset
     )
-    is_postponed = has_linear_hash and published.weights_hash in sources
     lossy_generation = parent.lossy_generation or previous_lossy_generation
     return create_child(
         parent,
@@ -144,7 +141,7 @@ def create_recovery_entry(
         manifest_serial=manifest_serial,
         memberships=memberships,
         is_refounding=is_founding,
-        staged=version if step > published.step and not is_postponed else published,
+        staged=version if step > published.step else published,
         published=published,
         review=review,
         rollback_serial=max(dropped_order_serial, parent.rollback_serial),

@@ -1,6 +1,7 @@
 """What a site reports in a survey, and what the reports show about the acceptors."""
 
-from collections.abc import Collection, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping, Set
 
 import msgspec
 
@@ -19,6 +20,8 @@ class SiteReport(msgspec.Struct, frozen=True, array_like=True):
     # The weights on its disk, and those of `latest` in its memory.
     weights_hashes: list[bytes]
     promised_configuration: Ballot = INITIAL_BALLOT
+    # The diffs on its disk whose bases are not: the hash of each base, by that of the result.
+    diff_bases: dict[bytes, bytes] = {}
 
 
 def classify_acceptors(
@@ -32,6 +35,28 @@ def classify_acceptors(
             position = report.acceptor.accepted_position
             groups[get_continuity(voter, report.identity, position, certified)].add(voter.site)
     return groups
+
+
+def find_rebuildable_weights(
+    reports: Mapping[int, SiteReport], genesis_hash: bytes, failures: Set[tuple[int, bytes]]
+) -> dict[bytes, bytes]:
+    """Return the weights that no site has, and that diffs lead to from weights that one has.
+
+    The value is the base of the last diff. `failures` has the site and hash of unusable files.
+    """
+    hashes, children = [genesis_hash], defaultdict(list)
+    for site, report in sorted(reports.items()):
+        hashes += (item for item in report.weights_hashes if (site, item) not in failures)
+        for item, base in report.diff_bases.items():
+            if (site, item) not in failures:
+                children[base].append(item)
+    stored_hashes, bases = set(hashes), dict[bytes, bytes]()
+    for base in hashes:
+        for item in children.pop(base, ()):
+            if item not in stored_hashes and item not in bases:
+                bases[item] = base
+                hashes.append(item)
+    return bases
 
 
 def list_obtainable_proposals(

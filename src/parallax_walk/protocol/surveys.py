@@ -39,7 +39,12 @@ def receive_request(
     recent_hashes = [entry.record.weights_hash for entry in state.latest.chain.entries]
     weights_hashes = environment.list_available_weights(recent_hashes)
     report = SiteReport(
-        state.identity, state.acceptor, state.latest, weights_hashes, state.promised_configuration
+        state.identity,
+        state.acceptor,
+        state.latest,
+        weights_hashes,
+        state.promised_configuration,
+        environment.list_detached_diffs(),
     )
     awaits_recovery = state.min_generation > state.anchor.generation
     inventory = environment.get_inventory() if awaits_recovery else Inventory()

@@ -1,7 +1,8 @@
 """The steps of a site's weight files, and the files that a recovery may need from it.
 
 A certificate can name weights that no disk has any more. So a site keeps its own newest weights
-and its newest version until it has verified newer ones on its disk.
+and its newest version until it has verified newer ones on its disk. It keeps a diff until it has
+verified witnessed weights that contain it.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -13,7 +14,11 @@ from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import MAX_LAG_COUNT
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.protocol.forks import is_history_abandoned, may_have_other_history
+from parallax_walk.protocol.forks import (
+    get_election_id,
+    is_history_abandoned,
+    may_have_other_history,
+)
 from parallax_walk.protocol.inventory import (
     Inventory,
     Provenance,
@@ -90,8 +95,8 @@ class WeightCatalog:
         self._add_labels(state)
         return self._labels.get(weights_hash) or create_excluded_label(weights_hash)
 
-    def add_label(self, record: Record) -> None:
-        merge_labels(self._labels, [create_label(record, record)])
+    def add_label(self, label: WeightLabel) -> None:
+        merge_labels(self._labels, [label])
 
     def update_inventory(self, state: ReplicaState) -> Inventory:
         """Label the files that `state` names, and queue the result for the database."""
@@ -155,7 +160,22 @@ class WeightCatalog:
         if state.has_rejoined and has_progress and not state.is_fenced:
             self._initial_hashes = []
         versions = self._select_newest(map(create_label, inventory.versions), state.anchor)
-        return [*self._initial_hashes, *newest, *versions]
+        backups = self._select_backups(inventory.labels, state)
+        return [*self._initial_hashes, *newest, *versions, *backups]
+
+    def _select_backups(self, labels: Sequence[WeightLabel], state: ReplicaState) -> list[bytes]:
+        """Return the newest witnessed weights on this disk, and the diffs that they lack."""
+        bases, anchor = self._weights.get_file_bases(), state.anchor
+        witnessed = (x for x in labels if self._is_confirmed(x) and _is_before(x, state.witnessed))
+        newest = max(witnessed, key=lambda item: item.step, default=None)
+        return ([newest.weights_hash] if newest else []) + [
+            item.weights_hash
+            for item in labels
+            if bases[item.weights_hash]
+            and item.step > (newest.step if newest else 0)
+            and item.origin is not None
+            and (item.step <= anchor.step or item.origin.recovery_id >= get_recovery_id(anchor))
+        ]
 
     def _select_newest(self, labels: Iterable[WeightLabel], anchor: Record) -> Iterator[bytes]:
         """Yield the newest weights up to `anchor`, down to the first that are confirmed."""
@@ -184,6 +204,18 @@ class WeightCatalog:
         merge_labels(self._labels, labels)
         for version in (state.anchor.published, *self.listed_versions):
             self._versions[version.weights_hash] = version
+
+
+def _is_before(label: WeightLabel, record: Record) -> bool:
+    """Return whether `label` shows that its weights are those of `record` or of an ancestor."""
+    origin = label.origin
+    return (
+        origin is not None
+        and label.step <= record.step
+        and origin.recovery_id == get_recovery_id(record)
+        and origin.slot <= record.slot
+        and origin.election_id == get_election_id(record, origin.slot)
+    )
 
 
 def _is_in_file_name(label: WeightLabel) -> bool:

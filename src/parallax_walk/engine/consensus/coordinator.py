@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass, field
 
 from parallax_walk.engine import timeouts
+from parallax_walk.engine.consensus.backup_tracker import BackupTracker
 from parallax_walk.engine.consensus.member_calls import MemberCalls
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
@@ -34,9 +35,12 @@ def get_round_interval_s(context: Context) -> float:
 class Coordinator:
     """One acceptor coordinates. Two that do so while their views differ only cost messages."""
 
-    def __init__(self, context: Context, replica: Replica, calls: MemberCalls) -> None:
+    def __init__(
+        self, context: Context, replica: Replica, calls: MemberCalls, backups: BackupTracker
+    ) -> None:
         self._context = context
         self._replica = replica
+        self._backups = backups
         self._preparation: _Preparation | None = None
         # The start and the weights of the last round that reached this site, from any coordinator.
         self._round_started_at, self._round_weights_hash = -math.inf, b""
@@ -72,6 +76,8 @@ class Coordinator:
             return
         if needs_lease:
             self._request_confirmation(coordinator)
+        if coordinator == self._context.site:
+            self._backups.request_backups()
         if self._preparation is None and self._is_round_due(coordinator == self._context.site):
             self._prepare_round()
         if self._preparation is not None:
@@ -130,13 +136,15 @@ class Coordinator:
         context = self._context
         possible_count = len(preparation.asked_sites & context.topology.get_view().durable)
         has_copies = len(preparation.keepers) >= min(WEIGHT_COPY_COUNT, possible_count)
-        if has_copies or context.get_time() >= preparation.deadline:
+        has_backup = self._backups.has_backup(preparation.committed.anchor)
+        awaits_backup = not has_backup and possible_count and self._backups.can_create_backup()
+        if (has_copies and not awaits_backup) or context.get_time() >= preparation.deadline:
             self._preparation = None
             committed, keeper_count = preparation.committed, len(preparation.keepers)
             if committed.anchor.weights_hash == self._round_weights_hash:
                 keeper_count = max(keeper_count, self._round_keeper_count)
             self._replica.apply_input(
-                StartWitnessRound(context.create_id(), committed, keeper_count)
+                StartWitnessRound(context.create_id(), committed, keeper_count if has_backup else 0)
             )
 
     def _receive_keeper(self, origin: int, message: WeightsKept) -> None:
@@ -150,3 +158,5 @@ class Coordinator:
             self._round_started_at = self._context.get_time()
             self._round_weights_hash = request.committed.anchor.weights_hash
             self._round_keeper_count = request.keeper_count
+            if request.keeper_count:
+                self._backups.record_backup(request.committed.anchor)

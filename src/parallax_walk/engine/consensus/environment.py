@@ -70,5 +70,8 @@ class SiteEnvironment:
     def has_stored_diff(self, weights_hash: bytes) -> bool:
         return self._weights.files.has_diff(weights_hash)
 
+    def list_detached_diffs(self) -> dict[bytes, bytes]:
+        return self._weights.files.list_detached_diffs()
+
     def list_available_weights(self, recent_hashes: Iterable[bytes]) -> list[bytes]:
         return [*self._weights.list_file_hashes(), *filter(self._weights.get, recent_hashes)]

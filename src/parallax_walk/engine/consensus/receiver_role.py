@@ -14,6 +14,7 @@ from parallax_walk.overlay.router import LEDGER_PRIORITY
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
 from parallax_walk.protocol.inputs import AcknowledgeSaves
+from parallax_walk.protocol.inventory import create_label
 from parallax_walk.protocol.messages import Commit
 from parallax_walk.protocol.outputs import AcknowledgeSave, AnnounceCommit
 from parallax_walk.protocol.records import Entry, Kind, Record
@@ -107,7 +108,8 @@ class ReceiverRole:
         )
         if is_due and (fetched := self._target.require_weights(witnessed)):
             assert self._target.committed is not None
-            self._replica.add_label(self._target.committed.anchor)
+            record = self._target.committed.anchor
+            self._replica.add_label(create_label(record, record))
             weights.files.save(fetched, as_snapshot=True)
 
     def _require_received_weights(self, entries: list[Entry]) -> None:

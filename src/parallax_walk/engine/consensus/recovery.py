@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.recovery_histories import (
     get_legacy_generation,
@@ -16,6 +15,7 @@ from parallax_walk.config.recovery_histories import (
     select_history,
 )
 from parallax_walk.engine import timeouts
+from parallax_walk.engine.consensus.rebuilder import Rebuilder
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
@@ -71,6 +71,8 @@ from parallax_walk.walk.placement import choose_initial_acceptors
 PlanCallback = Callable[[RecoveryPlan | ConfigurationError], None]
 # The newest ledger rows that are searched for weights whose step no site knows.
 MAX_SEARCHED_ROW_COUNT = 10_000
+# With the wait for leases, this stays below the client's timeout. The rebuild itself continues.
+REBUILD_TIMEOUT_S = 60.0
 
 
 class _Request(NamedTuple):
@@ -79,6 +81,8 @@ class _Request(NamedTuple):
     callback: PlanCallback
     # Whether it repeats a request that waited for leases to expire.
     has_waited: bool
+    # When the operator asked.
+    opened_at: float
 
 
 class _LedgerSearch(NamedTuple):
@@ -97,12 +101,16 @@ class RecoveryPlanner:
         surveys: Surveys,
         archive: Archive,
         table: StoredTable,
+        rebuilder: Rebuilder,
     ) -> None:
         self._context = context
         self._replica = replica
         self._surveys = surveys
         self._archive = archive
         self._table = table
+        self._rebuilder = rebuilder
+        # The requests that survey again when the running rebuild has ended.
+        self._suspended_requests: list[_Request] = []
         self._requests: list[_Request] = []
         # By generation and site, when the leases that the site granted before have expired.
         self._lease_expiry_times: dict[tuple[int, int], float] = {}
@@ -112,15 +120,27 @@ class RecoveryPlanner:
         context.network.subscribe(AncestryReply, self._receive_ancestry)
 
     def plan_recovery(self, callback: PlanCallback) -> None:
-        self._open_request(callback, has_waited=False)
+        self._open_request(callback, False, self._context.get_time())
 
-    def _open_request(self, callback: PlanCallback, has_waited: bool) -> None:
+    def _open_request(self, callback: PlanCallback, has_waited: bool, opened_at: float) -> None:
         self._is_descendant.clear()
         survey = self._surveys.open_survey(self._context.manifest.generation)
         deadline = self._context.get_time() + timeouts.SURVEY_TIMEOUT_S
-        self._requests.append(_Request(survey, deadline, callback, has_waited))
+        self._requests.append(_Request(survey, deadline, callback, has_waited, opened_at))
 
     def poll(self) -> None:
+        for request in list(self._suspended_requests):
+            if self._context.get_time() - request.opened_at > REBUILD_TIMEOUT_S:
+                self._suspended_requests.remove(request)
+                request.callback(
+                    ConfigurationError(
+                        "this site is rebuilding the newest weights, and "
+                        f"{self._rebuilder.describe_progress()}; run the command again"
+                    )
+                )
+            elif not self._rebuilder.is_busy:
+                self._suspended_requests.remove(request)
+                self._open_request(request.callback, request.has_waited, request.opened_at)
         for request in list(self._requests):
             survey = request.survey
             reports = self._surveys.get_reports(survey)
@@ -294,6 +314,9 @@ class RecoveryPlanner:
         except ConfigurationError as error:
             callback(error)
             return
+        if plan is None:
+            self._suspended_requests.append(request)
+            return
         now = context.get_time()
         expiries = {
             site: self._lease_expiry_times.setdefault(
@@ -312,7 +335,7 @@ class RecoveryPlanner:
         if len(fenced) == len(reports) or (request.has_waited and has_majority):
             callback(replace(plan, fenced_sites=tuple(fenced)))
         else:
-            retry = partial(self._open_request, callback, has_waited=True)
+            retry = partial(self._open_request, callback, True, request.opened_at)
             context.host.clock.call_later(max(expiries.values()) - now, retry)
 
     def _create_plan(
@@ -321,7 +344,8 @@ class RecoveryPlanner:
         reports: dict[int, SiteReport],
         site_inventories: Mapping[int, Inventory],
         search: _LedgerSearch,
-    ) -> RecoveryPlan:
+    ) -> RecoveryPlan | None:
+        """Return None after starting to rebuild the weights from which the plan will resume."""
         context = self._context
         manifest = select_history(context.manifest, self._replica.anchor)
         view = context.topology.get_view()
@@ -338,15 +362,21 @@ class RecoveryPlanner:
         choices = _create_choices(manifest, self._find_fork(), [*search.records, newest.tail])
         inventories = drop_abandoned_weights(site_inventories.values(), choices, previous)
         point = RecoveryPoint(newest.entries[-1], create_label(newest.tail))
-        is_available = newest.tail.weights_hash in sources
+        rebuildable = dict.fromkeys(self._rebuilder.find_rebuildable_weights(reports), context.site)
+        is_available = (
+            newest.tail.weights_hash in sources or newest.tail.weights_hash in rebuildable
+        )
         if not is_available or explain_loss(
             state, newest, point.weights, reports, context.member_list
         ):
             labels = [*search.labels, *map(create_label, listed)]
             if previous and not is_history_ambiguous(manifest, state.anchor):
                 labels += list_record_labels(previous)
-            point = select_recovery_point(newest, inventories, labels, sources)
+            point = select_recovery_point(newest, inventories, labels, rebuildable | sources)
         parent, weights = point.parent.record, point.weights
+        if weights.weights_hash not in sources:
+            self._rebuilder.start_rebuild(weights.weights_hash, reports, weights)
+            return None
         if self._find_fork() is not None:
             self._check_descendants_kept(
                 {site: reports[site] for site in site_inventories}, choices
@@ -394,7 +424,6 @@ class RecoveryPlanner:
             manifest.generation,
             manifest.serial,
             compute_step_offset(context.host.clock.get_unix_time(), known_step),
-            is_linear_hash(weights.weights_hash),
             dropped_serial,
             choices,
             get_lossy_generation(manifest),
@@ -421,14 +450,15 @@ class RecoveryPlanner:
         }
         if unordered_sites := [
             context.get_site_id(site)
-            for site in sorted({sources[item] for item in unordered_hashes})
+            for site in sorted({sources[item] for item in unordered_hashes if item in sources})
         ]:
             summary += (
                 f" {', '.join(unordered_sites)} also store weights that may be newer: no record "
                 "names them, or they remained when a backup was restored over them. They will be "
                 "deleted, so first copy those state directories if you may need them."
             )
-        if loss is not None and (unanswered := sorted(view.reachable - reports.keys())):
+        unanswered = sorted((view.reachable - reports.keys()) | self._rebuilder.list_failed_sites())
+        if loss is not None and unanswered:
             summary += (
                 " These reachable sites did not answer, and may have newer weights: "
                 f"{', '.join(map(context.get_site_id, unanswered))}."

@@ -4,10 +4,8 @@ from dataclasses import dataclass, field
 
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus import elected_records
-from parallax_walk.engine.consensus.notices import Notices
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.replica import Replica
-from parallax_walk.engine.consensus.surveys import Surveys
 from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.weight_search import WeightSearch
@@ -45,15 +43,14 @@ class Regenerator:
         weights: WeightStore,
         watchdog: Watchdog,
         proposer: Proposer,
-        surveys: Surveys,
-        notices: Notices,
+        search: WeightSearch,
     ) -> None:
         self._context = context
         self._replica = replica
         self._weights = weights
         self._watchdog = watchdog
         self._proposer = proposer
-        self._search = WeightSearch(context, surveys, notices)
+        self._search = search
         self._attempt: Attempt | None = None
         self._suspicious_since: float | None = None
         self._retry_at = float("-inf")

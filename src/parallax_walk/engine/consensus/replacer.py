@@ -7,6 +7,7 @@ from parallax_walk.engine.consensus.elected_records import choose_replacing_comm
 from parallax_walk.engine.consensus.member_calls import MemberCalls
 from parallax_walk.engine.consensus.notices import Notices
 from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.consensus.weight_search import WeightSearch
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import TOKEN_PRIORITY
@@ -14,6 +15,7 @@ from parallax_walk.protocol import replacement
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.committees import get_committee_size
 from parallax_walk.protocol.inputs import ProposeReplacement, RequestReplacement
+from parallax_walk.protocol.inventory import create_label
 from parallax_walk.protocol.messages import MemberRequest, ReplacementPhase, ReplacementRequest
 from parallax_walk.protocol.quorums import has_replacement_quorum, list_memberships
 from parallax_walk.protocol.records import Committee, Record, encode_vote, get_quorum_size
@@ -34,12 +36,14 @@ class Replacer:
         weights: WeightStore,
         calls: MemberCalls,
         notices: Notices,
+        search: WeightSearch,
     ) -> None:
         self._context = context
         self._replica = replica
         self._weights = weights
         self._calls = calls
         self._notices = notices
+        self._search = search
         self.is_candidate = False
         self._needed_since = math.inf
         self._called_at = self._progress_at = self._quiet_until = self._fetch_started_at = -math.inf
@@ -70,6 +74,7 @@ class Replacer:
                 self._withdraw(quiet_s=0)
         elif self.is_candidate and state.replacement is not None:
             self._continue_candidacy(state.replacement)
+            self._search.poll()
         else:
             self._needed_since = min(self._needed_since, now)
             if (
@@ -180,6 +185,7 @@ class Replacer:
         untried = [x for x in available if x.tail.weights_hash not in self._unobtainable_hashes]
         previous, self._parent = self._parent, next(iter(untried), None)
         if self._parent is not None:
+            self._search.stop_search()
             weights_hash = self._parent.tail.weights_hash
             self._sources = list(holders.get(weights_hash, ()))
             if previous is None or previous.tail.weights_hash != weights_hash:
@@ -190,7 +196,10 @@ class Replacer:
         elif chains and all(
             item.tail.weights_hash in call.request.weights_hashes for item in chains
         ):
-            self._notices.announce(PauseCause.NO_WEIGHTS)
+            # The last chain is the newest that may be saved, so its diffs have backups.
+            replica.add_label(create_label(chains[-1].anchor, chains[-1].anchor))
+            self._search.start_search()
+            self._search.required_hash = chains[-1].tail.weights_hash
 
     def _store_weights(self, parent: Chain) -> bool:
         """Return whether the weights are on this disk, from which the new committee gets them."""
@@ -240,6 +249,7 @@ class Replacer:
     def _withdraw(self, quiet_s: float) -> None:
         self.is_candidate, self._parent, self._rival = False, None, None
         self._unobtainable_hashes.clear()
+        self._search.stop_search()
         self._quiet_until = self._context.get_time() + quiet_s
 
     def _observe_request(self, caller: int, request: MemberRequest) -> None:

@@ -1,7 +1,11 @@
-"""Asking every site for weights that an election needs and its usual sources lack."""
+"""Asking every site for weights that an election needs and its usual sources lack.
+
+If no site has them, they are rebuilt from the diffs that the sites report.
+"""
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.notices import Notices
+from parallax_walk.engine.consensus.rebuilder import Rebuilder
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
 from parallax_walk.protocol.reports import SiteReport
@@ -11,10 +15,13 @@ from parallax_walk.status import PauseCause
 class WeightSearch:
     """The survey is repeated, because a site lists a damaged file until it has read it."""
 
-    def __init__(self, context: Context, surveys: Surveys, notices: Notices) -> None:
+    def __init__(
+        self, context: Context, surveys: Surveys, notices: Notices, rebuilder: Rebuilder
+    ) -> None:
         self._context = context
         self._surveys = surveys
         self._notices = notices
+        self._rebuilder = rebuilder
         self._survey: Survey | None = None
         self._started_at = self._opened_at = 0.0
         # The reports of the newest survey that is complete.
@@ -50,5 +57,8 @@ class WeightSearch:
             if now - self._opened_at > min(lifetime_s, timeouts.MAX_REPORT_LIFETIME_S):
                 self._surveys.close_survey(self._survey)
                 self._survey, self._opened_at = self._surveys.open_survey(), now
-        if self.required_hash is not None and self.is_missing(self.required_hash):
+        required_hash = self.required_hash
+        if required_hash is None or not self.is_missing(required_hash):
+            return
+        if not self._rebuilder.start_rebuild(required_hash, self._reports or {}):
             self._notices.announce(PauseCause.NO_WEIGHTS)

@@ -76,7 +76,7 @@ class DiffLog:
 
     @property
     def is_checkpoint_due(self) -> bool:
-        return self._chain_length > self._get_checkpoint_interval() and not self._files.queue_length
+        return self._chain_length > self.get_checkpoint_interval() and not self._files.queue_length
 
     @property
     def is_lagging(self) -> bool:
@@ -124,14 +124,14 @@ class DiffLog:
 
     def observe_chain(self, chain: Chain) -> None:
         """Call this for every valid proposal. One that is committed on arrival is needed too."""
-        self._observe_records(entry.record for entry in chain.entries)
+        self.observe_records(entry.record for entry in chain.entries)
 
     def lacks_diff(self, record: Record) -> bool:
-        return not (self._is_logged(record) or self._pool.get_diff(get_diff_hash(record) or b""))
+        return not (self.is_logged(record) or self._pool.get_diff(get_diff_hash(record) or b""))
 
     def require_diff(self, record: Record) -> bool:
         """Work toward storing the diff of a received `record`, or return False if that fails."""
-        if self._is_logged(record):
+        if self.is_logged(record):
             return self._files.has_diff(record.weights_hash)
         is_refused = not self.is_following and self._append_diff(record)
         has_failed = self._pool.has_failed(get_diff_hash(record) or b"")
@@ -175,19 +175,19 @@ class DiffLog:
     def _record_commits(self, records: list[Record]) -> None:
         self._committed_at = self._context.get_time()
         if self.is_following:
-            self._observe_records(records)
+            self.observe_records(records)
 
-    def _observe_records(self, records: Iterable[Record]) -> None:
+    def observe_records(self, records: Iterable[Record]) -> None:
         for record in records:
             self._records[record.hash] = record
-            if self.is_following and get_diff_hash(record) and not self._is_logged(record):
+            if self.is_following and get_diff_hash(record) and not self.is_logged(record):
                 self._unlogged[record.hash] = record
         max_count = 2 * MAX_LAG_COUNT if self.is_following else MAX_UNCOMMITTED_COUNT
         for known in (self._records, self._unlogged, self._links):
             while len(known) > max_count:
                 del known[next(iter(known))]
 
-    def _is_logged(self, record: Record) -> bool:
+    def is_logged(self, record: Record) -> bool:
         """A file from an earlier process counts, because a load verifies it."""
         return record.weights_hash in self._files or self._files.has_diff(record.weights_hash)
 
@@ -212,7 +212,7 @@ class DiffLog:
         """Return whether the diff of `record` needs nothing more."""
         files, weights_hash, diff_hash = self._files, record.weights_hash, get_diff_hash(record)
         assert diff_hash is not None
-        if self._is_logged(record):
+        if self.is_logged(record):
             return True
         parent = self._records.get(record.parent_hash)
         if parent is None or files.is_appending(weights_hash):
@@ -279,7 +279,7 @@ class DiffLog:
                 self._store_committed_weights()
             else:
                 self._store_weights(chain.get_prefix(missing[-1].slot - anchor.slot + 1))
-        elif self._chain_length > 2 * self._get_checkpoint_interval() and not files.queue_length:
+        elif self._chain_length > 2 * self.get_checkpoint_interval() and not files.queue_length:
             self._store_committed_weights()
         else:
             self._target.committed = None
@@ -308,7 +308,7 @@ class DiffLog:
         if entry := self._target.require_weights(self._replica.committed):
             self.store_checkpoint(entry)
 
-    def _get_checkpoint_interval(self) -> int:
+    def get_checkpoint_interval(self) -> int:
         diff_size = self._replica.anchor.diff_size or math.inf
         count = int(CHECKPOINT_SIZE_RATIO * self._context.snapshot_size / diff_size)
         return max(MIN_CHECKPOINT_INTERVAL, min(count, MAX_CHECKPOINT_INTERVAL))

@@ -1,6 +1,8 @@
 """The messages that move staged diffs, and fill the gaps of an acceptor's chain."""
 
+from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.messages import Message
+from parallax_walk.protocol.records import Record
 
 
 class StagedChunk(Message, frozen=True, tag=70):
@@ -38,4 +40,51 @@ class GapRequest(Message, frozen=True, tag=74):
     last_slot: int
 
 
-LogMessage = StagedChunk | DiffReceipt | DiffRequest | DiffMissing | GapRequest
+class DiffBackupRequest(Message, frozen=True, tag=75):
+    """Asks a site outside the log to store the diff of the committed `record`."""
+
+    parent: Record
+    record: Record
+
+
+class WeightsBackupRequest(Message, frozen=True, tag=76):
+    """Asks a site outside the log to store the weights of `committed`, or newer ones."""
+
+    committed: Chain
+
+
+class BackupStored(Message, frozen=True, tag=77):
+    """The sender's disk has the diff that leads to these weights, or all of them."""
+
+    step: int
+    weights_hash: bytes
+    is_complete: bool
+
+
+class StoredDiffRequest(Message, frozen=True, tag=78):
+    """Asks for the file of the diff that leads to `weights_hash`."""
+
+    weights_hash: bytes
+
+
+class StoredDiffChunk(Message, frozen=True, tag=79):
+    """Without `data`, the sender cannot read the file."""
+
+    weights_hash: bytes
+    index: int
+    count: int
+    data: memoryview
+
+
+LogMessage = (
+    StagedChunk
+    | DiffReceipt
+    | DiffRequest
+    | DiffMissing
+    | GapRequest
+    | DiffBackupRequest
+    | WeightsBackupRequest
+    | BackupStored
+    | StoredDiffRequest
+    | StoredDiffChunk
+)

@@ -28,6 +28,11 @@ def list_synced_weights(disk: SimulatedDisk, removed_names: Set[str] = frozenset
     return set(hashes)
 
 
+def _list_synced_files(disk: SimulatedDisk) -> set[bytes]:
+    names = disk.blobs.keys() - disk.unsynced_blob_names
+    return {parsed[0] for name in names if (parsed := _parse_name(name))}
+
+
 def has_synced_weights(disk: SimulatedDisk, weights_hash: bytes) -> bool:
     return weights_hash in list_synced_weights(disk)
 
@@ -40,18 +45,41 @@ class CopyChecker:
         self.damaged_sites: set[int] = set()
         # The newest record that was found to have REQUIRED_COPY_COUNT copies.
         self._protected = history.newest.records[0]
+        # By site, its saves for which its disk has had only the diff so far.
+        self._diff_saves: dict[int, list[Record]] = defaultdict(list)
 
     def check_save(self, site: int, record: Record) -> None:
         """The receiver needs weights that contain the update, or its diff and five such disks."""
         machine = self._machines[site]
-        if site in self.damaged_sites or self._find_newest_copy(machine, record):
+        if site in self.damaged_sites:
             return
-        names = machine.disk.blobs.keys() - machine.disk.unsynced_blob_names
-        has_diff = any(name.startswith(record.weights_hash.hex()) for name in names)
+        self._check_kept_diffs(machine)
+        if self._find_newest_copy(machine, record):
+            return
+        has_diff = record.weights_hash in _list_synced_files(machine.disk)
         if not (has_diff and record.visit and record.visit.diff_hash):
             raise ViolationError(f"P2: site {site} saved slot {record.slot} without its file")
+        self._diff_saves[site].append(record)
         if not self._history.is_ancestor(record, self._protected):
             self._count_copies(site, record)
+
+    def _check_kept_diffs(self, machine: Machine) -> None:
+        """A site deletes the diff of its save only for weights that contain the update."""
+        records, newest = self._diff_saves[machine.site], self._history.newest
+        if not records:
+            return
+        hashes = _list_synced_files(machine.disk)
+        self._diff_saves[machine.site] = [item for item in records if item.weights_hash in hashes]
+        is_exempt = (
+            machine.damages or len(self._history.branches[newest.records[-1].generation]) > 1
+        )
+        for record in records:
+            is_deleted = record.weights_hash not in hashes and not is_exempt
+            is_current = record.generation == newest.records[-1].generation
+            if is_deleted and is_current and not self._find_newest_copy(machine, record):
+                raise ViolationError(
+                    f"P2: site {machine.site} deleted the diff of its saved slot {record.slot}"
+                )
 
     def _count_copies(self, site: int, record: Record) -> None:
         """A disk that has been damaged or replaced may have had a copy."""

@@ -97,6 +97,7 @@ class History:
     def __init__(self, manifest: Manifest, initial_weights: Weights) -> None:
         self.proposed: dict[bytes, Record] = {manifest.genesis.hash: manifest.genesis}
         self.rollbacks: dict[int, Version] = {}
+        self.initial_weights = initial_weights
         self._weights = {manifest.genesis.weights_hash: initial_weights}
         self.newest = Lineage(manifest.genesis, self._weights)
         self.lineages = {0: self.newest}

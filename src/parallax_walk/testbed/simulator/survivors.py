@@ -1,6 +1,8 @@
 """Checks that a recovery resumes from the newest saved weights that its sites had."""
 
-from collections.abc import Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import suppress
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.weights.cache import decode_and_verify
@@ -42,7 +44,7 @@ class SurvivorChecker:
         self._blob_sets[site].append({name: disk.blobs[name] for name in names})
 
     def check_recovery(self, record: Record, sites: Iterable[int], saved: Iterable[Record]) -> None:
-        """Raise ViolationError if one of `sites` had a newer one of `saved` than `record` has."""
+        """Raise ViolationError if `sites` could rebuild newer `saved` weights than `record` has."""
         proposed = self._history.proposed
         step = max(
             (
@@ -57,23 +59,34 @@ class SurvivorChecker:
         # Training is deterministic, so a walk that a recovery has set back can repeat weights.
         older_hashes = {item.weights_hash for item in proposed.values() if item.step <= step}
         newer = [item for item in saved if item.weights_hash not in older_hashes]
-        for site in sorted(set(sites) - self.changed_sites):
-            for blobs in self._blob_sets[site]:
-                for item in reversed(newer):
-                    if _load_weights(blobs, item.weights_hash) is not None:
-                        raise ViolationError(
-                            f"P2: recover resumes from the weights of step {step}, although "
-                            f"site {site} had those of the saved step {item.step}"
-                        )
+        files = {
+            file
+            for site in (set(sites) - self.changed_sites if newer else ())
+            for blobs in self._blob_sets[site]
+            for file in blobs.items()
+        }
+        hashes = _list_rebuildable_weights(files, self._history.initial_weights)
+        for item in reversed(newer):
+            if item.weights_hash in hashes:
+                raise ViolationError(
+                    f"P2: recover resumes from the weights of step {step}, although "
+                    f"the answering sites had those of the saved step {item.step}"
+                )
 
 
-def _load_weights(blobs: Mapping[str, bytes], weights_hash: bytes) -> Weights | None:
-    for name, blob in blobs.items():
-        if name.startswith(weights_hash.hex()) and (parsed := parse_blob_name(name)):
-            others = {key: value for key, value in blobs.items() if key != name}
-            base = _load_weights(others, parsed[1]) if parsed[1] else None
-            try:
-                return decode_and_verify(blob, base, weights_hash).weights
-            except ParallaxError:
-                continue
-    return None
+def _list_rebuildable_weights(files: Iterable[tuple[str, bytes]], initial: Weights) -> set[bytes]:
+    """Return the hashes of the snapshots, and of all that the diffs of any site lead to."""
+    children: dict[bytes | None, list[tuple[bytes, bytes]]] = defaultdict(list)
+    for name, blob in files:
+        if parsed := parse_blob_name(name):
+            children[parsed[1]].append((parsed[0], blob))
+    hashes: set[bytes] = set()
+    bases: list[Weights | None] = [initial, None]
+    while bases:
+        base = bases.pop()
+        for weights_hash, blob in children.pop(base.weights_hash if base else None, ()):
+            with suppress(ParallaxError):
+                if weights_hash not in hashes:
+                    bases.append(decode_and_verify(blob, base, weights_hash).weights)
+                    hashes.add(weights_hash)
+    return hashes

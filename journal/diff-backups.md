@@ -1,0 +1,43 @@
+# Backups of diffs outside the log
+
+## Problem
+
+With [the log of diffs](diff-log.md), a receiver acknowledged a save with one diff on its disk. If the seven acceptors and the learner then lost their disks,
+nothing read those diffs, and the receivers deleted all but their newest eight. A recovery fell back to a former acceptor or a version, up to minutes of updates earlier.
+In 0.5.0 the last receiver outside the committee had complete weights, so the same fault lost nothing that such a site had acknowledged, and needed no operator.
+
+## What a fix needs
+
+A chain of diffs is only as durable as its weakest link, so reading the receivers' diffs is not enough. An update whose author and receiver both keep the log
+has no copy outside it. That is one update in 11 among 24 sites. Among 600 it is one in 6,400, and a version's interval has 3,000 updates at 25 a second (modeled).
+A receiver and an author that both stop at the handoff leave the same gap.
+
+| Option | |
+|---|---|
+| Every receiver stores complete weights, as in 0.5.0 | A snapshot of traffic for each update, which the log exists to avoid |
+| A ninth site keeps the log | It only moves the same fault one disk further |
+| A receiver also stores the diffs of the preceding log sites | It has two records, and a run of passes hides earlier ones. It does not cover stopped sites |
+| Members list their diffs in the replies of a witness round | A round ends with half of the replies, so the evidence would come a round late |
+| A site outside the log stores complete weights for each gap | A snapshot in nearly every round of a small consortium |
+| **Author and receiver send a receipt to the coordinator, which fills the gaps** | Two small messages and one more write for each update. The receipts travel while the acceptors vote |
+
+## Design
+
+[protocol.md](../docs/protocol.md#the-log-of-diffs) has the rules.
+
+- **Evidence precedes the save.** A round reports its five keepers only if every update up to its record has a receipt from outside the log. Otherwise it reports none,
+  and the receivers take the path that already existed for too few keepers: they store complete weights. No new state is written.
+- **A coordinator needs no handover.** Every log site notes the updates since the last such round. A new coordinator asks their authors and receivers again.
+  If it has missed a record, or the configuration has changed, it has one site store complete weights.
+- **Deletion is decided by one disk.** A site deletes a diff only when it has verified weights that contain it and are on the witnessed line. Certified weights would not do:
+  a replacement can abandon them and reuse their steps. So for every update, a site that once had its diff has the diff or later weights, and the newest such weights plus all
+  later diffs rebuild the chain. This needs no message and no timeout. Every site downloads each version anyway. Without versions it fetches a snapshot for every
+  eight snapshots' worth of diffs.
+- **A site that joins the log takes its backups along,** and the acceptor that leaves has the weights up to then.
+- **The rebuild precedes the old rules, and changes none.** It ends with an ordinary snapshot at the candidate, which the next survey or call finds.
+  Diffs are summed 32 at a time. If a sum fails its hash, they are applied singly, and the damaged one is fetched from its other site.
+
+## What remains
+
+A save is lost only with the eight log disks *and* every backup of one update since the newest surviving weights: usually ten disks, and nine if its author or receiver keeps the log.
+In 0.5.0 eight disks were enough, but the loss ended at the last surviving receiver. Now it reaches back to the first missing diff.

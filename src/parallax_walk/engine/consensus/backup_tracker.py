@@ -1,0 +1,170 @@
+"""Up to which step the sites outside the log can rebuild the weights, and closing their gaps.
+
+The author and the receiver of a diff store it, and tell the coordinator. If neither does, or both
+are log sites, the coordinator asks another site. See journal/diff-backups.md.
+"""
+
+import math
+from dataclasses import dataclass
+from itertools import islice
+
+from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.diff_log import MAX_LAG_COUNT
+from parallax_walk.engine.log.diff_pool import DiffPool
+from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
+from parallax_walk.engine.log.recipients import has_log, list_log_sites
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
+from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.saves import get_diff_hash
+
+# The wait for a receipt, beside the time of the transfer. It doubles with each request.
+RECEIPT_TIMEOUT_S, MAX_BACKOFF_EXPONENT = 0.3, 4
+# The oldest updates without a backup for which requests are sent at a time.
+MAX_REQUEST_COUNT = 64
+# The requests are spread over this many of the nearest sites.
+BACKUP_SITE_COUNT = 4
+
+
+@dataclass(slots=True)
+class _Update:
+    record: Record
+    # None if this site has missed it, or the update has no staged diff.
+    parent: Record | None
+    waiting_since: float
+    request_count: int = 0
+
+
+class BackupTracker:
+    """Every log site follows the updates, so that any of them can become the coordinator."""
+
+    def __init__(self, context: Context, replica: Replica, pool: DiffPool) -> None:
+        self._context = context
+        self._replica = replica
+        self._pool = pool
+        # Every site can derive the weights of step 0.
+        self._backed_up_step = 0
+        # The committed updates after that, by step.
+        self._updates: dict[int, _Update] = {}
+        # The results of the diffs with a receipt, which can precede the commit. Oldest first.
+        self._stored_hashes: dict[bytes, None] = {}
+        self._last_record = replica.anchor
+        self._weights_requested_at, self._weights_request_count = -math.inf, 0
+        replica.add_commit_listener(self._record_commits)
+        context.network.subscribe(BackupStored, self._receive_receipt)
+
+    def has_backup(self, record: Record) -> bool:
+        """Return whether the committed `record` survives the loss of every log site's disk."""
+        members, chain = self._context.topology.static_view.members, self._replica.latest.chain
+        return record.step <= self._backed_up_step or members <= list_log_sites(chain)
+
+    def can_create_backup(self) -> bool:
+        chain, durable = self._replica.latest.chain, self._context.topology.get_view().durable
+        return has_log(self._context, chain) and not durable <= list_log_sites(chain)
+
+    def record_backup(self, record: Record) -> None:
+        """Note that the coordinator of a witness round has found a backup of `record`."""
+        if record.rank[:2] == self._replica.anchor.rank[:2]:
+            self._advance_step(record.step)
+
+    def request_backups(self) -> None:
+        """The coordinator calls this in every poll."""
+        if self.has_backup(self._replica.anchor) or not self.can_create_backup():
+            return
+        first = self._updates.get(self._backed_up_step + 1)
+        if first is None or first.parent is None:
+            self._request_weights()
+        updates, stored = self._updates.values(), self._stored_hashes
+        missing = (x for x in updates if x.record.weights_hash not in stored)
+        for update in islice(missing, MAX_REQUEST_COUNT):
+            if update.parent is not None:
+                self._request_diff(update, update.parent)
+
+    def _request_diff(self, update: _Update, parent: Record) -> None:
+        context, record, now = self._context, update.record, self._context.get_time()
+        sites = {
+            record.author,
+            *(record.next_holder or ())[:1],
+        } & context.topology.get_view().durable
+        sites -= list_log_sites(self._replica.latest.chain)
+        timeout_s = RECEIPT_TIMEOUT_S + 2 * record.diff_size / context.network.slowest_bytes_per_s
+        timeout_s *= 2 ** min(max(0, update.request_count - 1), MAX_BACKOFF_EXPONENT)
+        if (sites or update.request_count) and now - update.waiting_since < timeout_s:
+            return
+        # The first request finds a receipt that was lost, or that went to another coordinator.
+        if update.request_count or not sites:
+            sites = {self._choose_site(record.step + update.request_count)}
+            diff_hash = get_diff_hash(record) or b""
+            if diff := self._pool.get_diff(diff_hash):
+                priorities = dict.fromkeys(sites, ACCEPTOR_PRIORITY)
+                self._pool.send_diff(diff_hash, diff.blob, priorities, needs_receipt=False)
+        context.network.multicast(sites, DiffBackupRequest(parent, record))
+        update.waiting_since, update.request_count = now, update.request_count + 1
+
+    def _request_weights(self) -> None:
+        context, now, count = self._context, self._context.get_time(), self._weights_request_count
+        download_s = context.snapshot_size / context.network.slowest_bytes_per_s
+        timeout_s = (RECEIPT_TIMEOUT_S + download_s) * 2 ** min(count, MAX_BACKOFF_EXPONENT)
+        if now - self._weights_requested_at >= timeout_s:
+            self._weights_requested_at, self._weights_request_count = now, count + 1
+            request = WeightsBackupRequest(self._replica.committed)
+            context.network.send(self._choose_site(count), request)
+
+    def _choose_site(self, index: int) -> int:
+        """Return one of the nearest sites outside the log, preferring those without a fault."""
+        context, known = self._context, self._context.topology.advertisements
+        sites = context.topology.get_view().durable - list_log_sites(self._replica.latest.chain)
+        healthy = [
+            site
+            for site in sites
+            if not (known[site].has_slow_disk or known[site].is_unstable or known[site].is_saving)
+        ]
+        size = context.snapshot_size
+        nearest = sorted(healthy or sites, key=lambda x: (context.network.get_cost_s(x, size), x))
+        return nearest[index % min(len(nearest), BACKUP_SITE_COUNT)]
+
+    def _record_commits(self, records: list[Record]) -> None:
+        parent, self._last_record = self._last_record, records[-1]
+        if parent.rank[:2] != records[-1].rank[:2]:
+            # A replacement or a recovery can abandon updates, and follow the loss of any disk.
+            self._backed_up_step = 0
+            self._updates.clear()
+        chain = self._replica.latest.chain
+        if self._context.site not in list_log_sites(chain) or not has_log(self._context, chain):
+            self._updates.clear()
+            return
+        for record in records:
+            if record.step > self._backed_up_step and record.step not in self._updates:
+                is_diff = record.parent_hash == parent.hash and get_diff_hash(record) is not None
+                update = _Update(record, parent if is_diff else None, self._context.get_time())
+                self._updates[record.step] = update
+            parent = record
+        while len(self._updates) > MAX_LAG_COUNT:
+            del self._updates[next(iter(self._updates))]
+        self._advance_step(0)
+
+    def _receive_receipt(self, origin: int, receipt: BackupStored) -> None:
+        anchor, update = self._replica.anchor, self._updates.get(receipt.step)
+        if origin in list_log_sites(self._replica.latest.chain):
+            return
+        step = self._backed_up_step
+        if not receipt.is_complete:
+            self._stored_hashes[receipt.weights_hash] = None
+            if len(self._stored_hashes) > 2 * MAX_LAG_COUNT:
+                del self._stored_hashes[next(iter(self._stored_hashes))]
+            self._advance_step(0)
+        elif (record := update.record if update else anchor).weights_hash == receipt.weights_hash:
+            self._weights_request_count = 0
+            self._advance_step(record.step)
+        if step != self._backed_up_step:
+            self._context.request_poll()
+
+    def _advance_step(self, min_step: int) -> None:
+        step, updates = max(self._backed_up_step, min_step), self._updates
+        while (update := updates.get(step + 1)) and update.parent is not None:
+            if update.record.weights_hash not in self._stored_hashes:
+                break
+            step += 1
+        self._backed_up_step = step
+        while updates and next(iter(updates)) <= step:
+            del updates[next(iter(updates))]

@@ -1,0 +1,137 @@
+"""Storing diffs outside the log sites: as their author, as their receiver, or on request.
+
+The catalog keeps each one until this disk has witnessed weights that contain it.
+See journal/diff-backups.md.
+"""
+
+import math
+
+from parallax_walk.engine.consensus.coordinator import Coordinator
+from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.diff_log import MIN_CHECKPOINT_INTERVAL, DiffLog
+from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
+from parallax_walk.engine.log.recipients import has_log, list_log_sites
+from parallax_walk.engine.log.weight_target import WeightTarget
+from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, LEDGER_PRIORITY
+from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
+from parallax_walk.protocol.inventory import create_label
+from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.saves import get_diff_hash
+
+# A diff that is not stored within this time is left to another site.
+STORE_TIMEOUT_S = 10.0
+# The diffs that a new snapshot contains are deleted within this time.
+RELEASE_DELAY_S = 5.0
+
+
+class BackupWriter:
+    def __init__(
+        self,
+        context: Context,
+        replica: Replica,
+        weights: WeightStore,
+        log: DiffLog,
+        coordinator: Coordinator,
+    ) -> None:
+        self._context = context
+        self._replica = replica
+        self._weights = weights
+        self._log = log
+        self._coordinator = coordinator
+        self._requested_target = WeightTarget(context, weights, "backup", ACCEPTOR_PRIORITY)
+        self._compaction_target = WeightTarget(context, weights, "compaction", LEDGER_PRIORITY - 1)
+        # The records whose diffs are still to be stored, each with the end of its timeout.
+        self._deadlines: dict[Record, float] = {}
+        self._authored, self._saves = replica.state.authored, replica.state.pending_saves
+        self._requested_until = self._compacted_at = -math.inf
+        context.network.subscribe(DiffBackupRequest, self._receive_diff_request)
+        context.network.subscribe(WeightsBackupRequest, self._receive_weights_request)
+
+    def poll(self) -> None:
+        self._add_own_records()
+        now = self._context.get_time()
+        for record, deadline in list(self._deadlines.items()):
+            if self._log.is_logged(record):
+                del self._deadlines[record]
+                self._send_receipt(record, is_complete=False)
+            elif now > deadline:
+                del self._deadlines[record]
+            else:
+                self._log.require_diff(record)
+        target = self._requested_target
+        if now < self._requested_until or self._weights.is_transferring("backup"):
+            if stored := self._store_snapshot(target, self._replica.committed):
+                self._requested_until = -math.inf
+                self._send_receipt(stored, is_complete=True)
+        else:
+            target.committed = None
+        if now - self._compacted_at > RELEASE_DELAY_S and self._has_excess_diffs():
+            if self._store_snapshot(self._compaction_target, self._replica.witnessed):
+                self._compacted_at = now
+        else:
+            self._compaction_target.committed = None
+
+    def _has_excess_diffs(self) -> bool:
+        """Without new versions, nothing else would release the diffs."""
+        bases, chain = self._weights.get_file_bases(), self._replica.latest.chain
+        return (
+            len(bases) > MIN_CHECKPOINT_INTERVAL
+            and self._context.site not in list_log_sites(chain)
+            and has_log(self._context, chain)
+            and sum(map(bool, bases.values())) > self._log.get_checkpoint_interval()
+        )
+
+    def _add_own_records(self) -> None:
+        state = self._replica.state
+        if state.authored is not self._authored and state.authored is not None:
+            self._authored = state.authored
+            if self._add_record(state.authored.chain.tail):
+                self._log.observe_chain(state.authored.chain)
+        if state.pending_saves is not self._saves:
+            for record_hash, save in state.pending_saves.items():
+                if record_hash not in self._saves:
+                    self._add_record(save.entry.record)
+            self._saves = state.pending_saves
+
+    def _add_record(self, record: Record) -> bool:
+        is_added = (
+            get_diff_hash(record) is not None
+            and len(self._deadlines) < MAX_UNCOMMITTED_COUNT
+            and self._context.site not in list_log_sites(self._replica.latest.chain)
+        )
+        if is_added:
+            self._deadlines[record] = self._context.get_time() + STORE_TIMEOUT_S
+        return is_added
+
+    def _store_snapshot(self, target: WeightTarget, newest: Chain) -> Record | None:
+        """Return the record of `target` once its weights are on this disk."""
+        record, weights = (target.committed or newest).anchor, self._weights
+        if weights.has_snapshot(record.weights_hash) and weights.is_stored(record.weights_hash):
+            target.committed = None
+            return record
+        if entry := target.require_weights(newest):
+            assert target.committed is not None
+            record = target.committed.anchor
+            self._replica.add_label(create_label(record, record))
+            self._weights.files.save(entry, as_snapshot=True)
+        return None
+
+    def _send_receipt(self, record: Record, is_complete: bool) -> None:
+        if (site := self._coordinator.find_coordinator()) is not None:
+            message = BackupStored(record.step, record.weights_hash, is_complete)
+            self._context.network.send(site, message)
+
+    def _receive_diff_request(self, origin: int, request: DiffBackupRequest) -> None:
+        parent, record = request.parent, request.record
+        if record.parent_hash == parent.hash and self._add_record(record):
+            self._log.observe_records([parent, record])
+            self._replica.add_label(create_label(record, record))
+            self._context.request_poll()
+
+    def _receive_weights_request(self, origin: int, request: WeightsBackupRequest) -> None:
+        if self._replica.learn_chain(request.committed):
+            self._requested_until = self._context.get_time() + self._weights.get_stall_timeout_s()
+            self._context.request_poll()

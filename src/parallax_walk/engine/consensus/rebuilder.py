@@ -1,0 +1,236 @@
+"""Rebuilding weights that no disk has, from older ones and the diffs that other sites store."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import islice, takewhile
+
+from parallax_walk.engine import events, timeouts
+from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.messages import StoredDiffChunk, StoredDiffRequest
+from parallax_walk.engine.weights.assembly import Assembly
+from parallax_walk.engine.weights.cache import CachedWeights, apply_and_verify
+from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.errors import ParallaxError
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
+from parallax_walk.protocol.inventory import WeightLabel
+from parallax_walk.protocol.reports import SiteReport, find_rebuildable_weights
+
+# The diffs that are requested or buffered at a time.
+WINDOW_LENGTH = 32
+# A site that has not delivered a file is not asked for it during this time.
+FAILURE_TIMEOUT_S = 120.0
+MAX_REQUEST_COUNT = 3
+
+
+@dataclass(slots=True)
+class _Diff:
+    # The first one is asked.
+    sites: list[int]
+    request_count: int = 0
+    requested_at: float = -math.inf
+    assembly: Assembly = field(default_factory=Assembly)
+
+
+@dataclass(slots=True)
+class _Job:
+    weights_hash: bytes
+    label: WeightLabel | None
+    base_hash: bytes
+    base_sites: list[int]
+    # The unapplied diffs by the hash of their result, oldest first.
+    diffs: dict[bytes, _Diff]
+    diff_count: int
+    progress_at: float
+    entry: CachedWeights | None = None
+    is_applying: bool = False
+    # A sum of diffs did not verify, so this many are applied one at a time.
+    suspect_count: int = 0
+
+
+class Rebuilder:
+    """Runs one rebuild at a time. It ends with a verified snapshot on this disk, or a failure."""
+
+    def __init__(self, context: Context, replica: Replica, weights: WeightStore) -> None:
+        self._context = context
+        self._replica = replica
+        self._weights = weights
+        self._job: _Job | None = None
+        self._result_hashes: list[bytes] = []
+        # By site and hash, when that file failed.
+        self._failure_times: dict[tuple[int, bytes], float] = {}
+        replica.add_witness_listener(lambda records: self._cancel_rebuild())
+        context.network.subscribe(StoredDiffRequest, self._receive_request)
+        context.network.subscribe(StoredDiffChunk, self._receive_chunk)
+
+    @property
+    def is_busy(self) -> bool:
+        return self._job is not None
+
+    def list_pinned_hashes(self) -> list[bytes]:
+        return self._result_hashes
+
+    def list_failed_sites(self) -> set[int]:
+        return {site for site, _ in self._list_failures()}
+
+    def describe_progress(self) -> str:
+        count, remaining = (self._job.diff_count, len(self._job.diffs)) if self._job else (0, 0)
+        return f"{count - remaining} of {count} diffs are applied"
+
+    def find_rebuildable_weights(self, reports: Mapping[int, SiteReport]) -> dict[bytes, bytes]:
+        genesis_hash = self._context.manifest.genesis.weights_hash
+        return find_rebuildable_weights(reports, genesis_hash, self._list_failures())
+
+    def start_rebuild(
+        self,
+        weights_hash: bytes,
+        reports: Mapping[int, SiteReport],
+        label: WeightLabel | None = None,
+    ) -> bool:
+        """Return whether a rebuild runs or has succeeded. `label` names the file of its result."""
+        if self._weights.is_stored(weights_hash) or (
+            self._job and self._job.weights_hash == weights_hash
+        ):
+            return True
+        bases, hashes = self.find_rebuildable_weights(reports), [weights_hash]
+        while hashes[-1] in bases:
+            hashes.append(bases[hashes[-1]])
+        base_hash, failures = hashes.pop(), self._list_failures()
+        if not hashes:
+            return False
+        diffs = {item: _Diff([]) for item in reversed(hashes)}
+        for site, report in sorted(reports.items()):
+            for item, base in report.diff_bases.items():
+                if item in diffs and base == bases[item] and (site, item) not in failures:
+                    diffs[item].sites.append(site)
+        sites = [site for site, report in reports.items() if base_hash in report.weights_hashes]
+        now = self._context.get_time()
+        self._job = _Job(weights_hash, label, base_hash, sites, diffs, len(diffs), now)
+        self._result_hashes = [*self._result_hashes[-1:], weights_hash]
+        self._context.log_event(events.RebuildStarted(len(diffs)))
+        self._context.request_poll()
+        return True
+
+    def poll(self) -> None:
+        if (job := self._job) is None:
+            return
+        if job.entry is None:
+            self._require_base(job)
+        elif job.diffs:
+            self._request_diffs(job)
+            self._apply_diffs(job, job.entry)
+        elif self._weights.is_stored(job.weights_hash):
+            self._job = None
+            self._context.log_event(events.WeightsRebuilt(job.diff_count))
+        else:
+            if job.label is not None:
+                self._replica.add_label(job.label)
+            self._weights.files.save(job.entry, as_snapshot=True)
+
+    def _cancel_rebuild(self) -> None:
+        self._job, self._result_hashes = None, []
+
+    def _list_failures(self) -> set[tuple[int, bytes]]:
+        min_time, times = self._context.get_time() - FAILURE_TIMEOUT_S, self._failure_times
+        self._failure_times = {key: time for key, time in times.items() if time > min_time}
+        return set(self._failure_times)
+
+    def _require_base(self, job: _Job) -> None:
+        weights, now = self._weights, self._context.get_time()
+        job.entry = weights.require(
+            "rebuild", job.base_hash, lambda: [job.base_sites], ACCEPTOR_PRIORITY
+        )
+        timeout_s = timeouts.MAX_WAIT_TRANSFER_COUNT * weights.get_stall_timeout_s()
+        if job.entry is not None:
+            self._context.request_poll()
+        elif now - job.progress_at > timeout_s:
+            self._failure_times |= {(site, job.base_hash): now for site in job.base_sites}
+            self._job = None
+
+    def _request_diffs(self, job: _Job) -> None:
+        context, now = self._context, self._context.get_time()
+        for weights_hash, diff in islice(job.diffs.items(), WINDOW_LENGTH):
+            if diff.assembly.is_complete or not diff.sites:
+                continue
+            site, idle_s = diff.sites[0], now - max(diff.requested_at, job.progress_at)
+            if site not in context.topology.get_view().reachable:
+                self._reject_diff(job, weights_hash)
+            elif not diff.request_count or idle_s > self._weights.get_stall_timeout_s():
+                if diff.request_count < MAX_REQUEST_COUNT:
+                    diff.request_count, diff.requested_at = diff.request_count + 1, now
+                    diff.assembly = Assembly()
+                    context.network.send(site, StoredDiffRequest(weights_hash))
+                else:
+                    self._reject_diff(job, weights_hash)
+
+    def _reject_diff(self, job: _Job, weights_hash: bytes) -> None:
+        """Turn to the next site that has the diff. Without one, the rebuild has failed."""
+        site, *others = job.diffs[weights_hash].sites
+        self._failure_times[site, weights_hash] = self._context.get_time()
+        job.diffs[weights_hash] = _Diff(others)
+        if not others and job is self._job:
+            self._job = None
+        self._context.request_poll()
+
+    def _apply_diffs(self, job: _Job, base: CachedWeights) -> None:
+        window = islice(job.diffs, 1 if job.suspect_count else WINDOW_LENGTH)
+        hashes = list(takewhile(lambda item: job.diffs[item].assembly.is_complete, window))
+        if job.is_applying or not hashes:
+            return
+
+        def finish_batch(result: CachedWeights | ParallaxError) -> None:
+            job.is_applying = False
+            if not isinstance(result, ParallaxError):
+                job.entry, job.suspect_count = result, max(0, job.suspect_count - 1)
+                for item in hashes:
+                    del job.diffs[item]
+            elif len(hashes) > 1:
+                job.suspect_count = len(hashes)
+            else:
+                self._context.log_event(events.DiffRejected(cause=str(result)))
+                self._reject_diff(job, hashes[0])
+            self._context.request_poll()
+
+        blobs = [b"".join(job.diffs[item].assembly.prefix) for item in hashes]
+        job.is_applying = True
+        self._context.host.run_compute(
+            partial(apply_and_verify, blobs, base.weights, hashes[-1]), finish_batch
+        )
+
+    def _receive_request(self, origin: int, request: StoredDiffRequest) -> None:
+        network, files, weights_hash = (
+            self._context.network,
+            self._weights.files,
+            request.weights_hash,
+        )
+
+        def send_reply(blobs: list[bytes] | ParallaxError) -> None:
+            blob = b"" if isinstance(blobs, ParallaxError) else blobs[0]
+            if not blob or origin == self._context.site:
+                network.send(origin, StoredDiffChunk(weights_hash, 0, 1, memoryview(blob)))
+                return
+            tree = network.plan_multicast({origin: ACCEPTOR_PRIORITY}, len(blob))
+            pieces = network.split_blob(tree, blob, is_urgent=False)
+            chunks = [
+                StoredDiffChunk(weights_hash, i, len(pieces), x) for i, x in enumerate(pieces)
+            ]
+            network.send_on_tree(tree, None, chunks)
+
+        if files.get_bases().get(weights_hash):
+            files.read_blobs([weights_hash], send_reply)
+        else:
+            send_reply([b""])
+
+    def _receive_chunk(self, origin: int, chunk: StoredDiffChunk) -> None:
+        job = self._job
+        diff = job.diffs.get(chunk.weights_hash) if job else None
+        if job is None or diff is None or diff.sites[:1] != [origin] or diff.assembly.is_complete:
+            return
+        job.progress_at, diff.assembly.count = self._context.get_time(), chunk.count
+        diff.assembly.add_chunk(chunk.index, chunk.data)
+        if not chunk.data:
+            self._reject_diff(job, chunk.weights_hash)
+        elif diff.assembly.is_complete:
+            self._context.request_poll()

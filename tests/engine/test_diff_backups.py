@@ -1,0 +1,130 @@
+"""Saved updates survive the loss of every log site's disk, through the diffs at other sites."""
+
+import pytest
+
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
+from parallax_walk.engine.messages import WeightsRequest
+from parallax_walk.status import PauseCause
+from parallax_walk.storage.layout import parse_blob_name
+from tests.engine.test_diff_log import Traffic, create_simulation, list_keepers
+
+
+def list_lost_steps(simulation, saved):
+    return [x.step for x in saved if not simulation.checker.history.newest.has_retained(x)]
+
+
+def wipe_log_sites(simulation):
+    """Return the updates that the other sites have logged as saved."""
+    sites = list_keepers(simulation)
+    simulation.wipe_sites(sites)
+    simulation.loop.run_for(1)
+    return [x for x in simulation.checker.saved.values() if x.next_holder.site not in sites]
+
+
+def list_diff_files(simulation, record):
+    return [
+        (machine.disk, name)
+        for machine in simulation.machines
+        for name in machine.disk.blobs
+        if (parsed := parse_blob_name(name)) and parsed[0] == record.weights_hash and parsed[1]
+    ]
+
+
+@pytest.mark.parametrize("publish_interval_s", [2.0, 1000.0])
+def test_replacement_rebuilds_the_weights_without_an_operator(publish_interval_s):
+    walk = WalkSettings(publish_interval_s=publish_interval_s)
+    simulation = create_simulation(24, depth=12, walk=walk)
+    simulation.wait_for_saves(100)
+    wipe_log_sites(simulation)
+    simulation.expect_resumption()
+    assert not list_lost_steps(simulation, simulation.checker.saved.values())
+    assert simulation.event_counts["weights_rebuilt"] == 1
+
+
+@pytest.mark.parametrize("site_count", [9, 12])
+def test_recovery_rebuilds_the_weights_although_most_updates_stayed_among_log_sites(site_count):
+    simulation = create_simulation(site_count)
+    simulation.wait_for_saves(30)
+    sites, saved = list_keepers(simulation), wipe_log_sites(simulation)
+    simulation.start_sites(sites)
+    simulation.run_recover()
+    simulation.wait_for_saves(3)
+    assert saved and not list_lost_steps(simulation, saved)
+
+
+def test_rebuild_skips_a_damaged_copy_and_survives_a_power_loss():
+    simulation = create_simulation(24, depth=12)
+    saved = wipe_log_sites_during_power_loss(simulation)
+    record = next(x for x in saved if len(list_diff_files(simulation, x)) == 2)
+    disk, name = list_diff_files(simulation, record)[0]
+    disk.blobs[name] = disk.blobs[name][:-9] + bytes(9)
+    simulation.checker.check_event = ignore_rejections(simulation.checker.check_event)
+    simulation.start_sites(simulation.sites)
+    simulation.expect_resumption()
+    assert simulation.event_counts["diff_rejected"] == 1
+    assert not list_lost_steps(simulation, saved)
+
+
+def wipe_log_sites_during_power_loss(simulation):
+    simulation.cut_power(simulation.sites)
+    return wipe_log_sites(simulation)
+
+
+def ignore_rejections(check_event):
+    return lambda host, event, fields: event == "diff_rejected" or check_event(host, event, fields)
+
+
+def test_recovery_resumes_before_the_first_diff_that_no_disk_has():
+    simulation = create_simulation(24, depth=12)
+    lost = wipe_log_sites_during_power_loss(simulation)[-5]
+    for disk, name in list_diff_files(simulation, lost):
+        del disk.blobs[name]
+    simulation.start_sites(simulation.sites)
+    assert simulation.expect_pause().cause is PauseCause.NO_WEIGHTS
+    plan = simulation.run_recover()
+    assert plan.may_have_lost_saved_updates
+    assert plan.entry.record.recovery.source_step == lost.step - 1
+
+
+def test_coordinator_finds_another_site_if_author_and_receiver_store_nothing():
+    simulation = create_simulation(24, depth=12)
+    for site in simulation.list_others(list_keepers(simulation)):
+        simulation.hosts[site].engine._backup_writer._add_own_records = lambda: None
+    simulation.wait_for_saves(40)
+    saved = wipe_log_sites(simulation)
+    simulation.expect_resumption()
+    assert not list_lost_steps(simulation, saved)
+
+
+def test_receivers_store_the_weights_if_no_backup_is_confirmed():
+    simulation = create_simulation()
+    traffic, step = Traffic(simulation), simulation.checker.chosen[-1].step + 20
+    traffic.is_lost = lambda site, neighbor, message: isinstance(message, BackupStored)
+    site = simulation.list_others(list_keepers(simulation))[-1]
+
+    def has_saved():
+        saved = simulation.checker.saved.values()
+        return any(x.step > step and x.next_holder.site == site for x in saved)
+
+    assert simulation.loop.run_until(has_saved, 10)
+    assert traffic.list_messages(WeightsRequest, site)
+
+
+def test_backups_need_no_request_unless_author_and_receiver_are_log_sites():
+    simulation = create_simulation(24, depth=12)
+    traffic, keepers = Traffic(simulation), set(list_keepers(simulation))
+    simulation.wait_for_saves(60)
+    records = [message.record for message in traffic.list_messages(DiffBackupRequest)]
+    assert records and all({x.author, x.next_holder.site} <= keepers for x in records)
+    assert not traffic.list_messages(WeightsBackupRequest)
+
+
+def test_diffs_are_released_without_versions_and_still_rebuild_the_weights():
+    simulation = create_simulation(22, depth=21)
+    simulation.wait_for_saves(700)
+    others = simulation.list_others(list_keepers(simulation))
+    assert max(len(simulation.machines[site].disk.blobs) for site in others) < 60
+    saved = wipe_log_sites(simulation)
+    simulation.expect_resumption()
+    assert not list_lost_steps(simulation, saved)
