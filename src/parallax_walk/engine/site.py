@@ -5,10 +5,14 @@ and in a poll every component does whatever the current state allows. A periodic
 timeouts and retries.
 """
 
+from functools import partial
+
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.checkpoints.distributor import Distributor
 from parallax_walk.engine.checkpoints.start_weights import StartWeights
 from parallax_walk.engine.consensus.acceptor_role import AcceptorRole
+from parallax_walk.engine.consensus.backup_tracker import BackupTracker
+from parallax_walk.engine.consensus.backup_writer import BackupWriter
 from parallax_walk.engine.consensus.coordinator import Coordinator
 from parallax_walk.engine.consensus.fork_checks import ForkChecks
 from parallax_walk.engine.consensus.holder_role import HolderRole
@@ -16,6 +20,7 @@ from parallax_walk.engine.consensus.member_calls import MemberCalls
 from parallax_walk.engine.consensus.notices import Notices
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.quorum_reads import QuorumReads
+from parallax_walk.engine.consensus.rebuilder import Rebuilder
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.recovery import RecoveryPlanner
 from parallax_walk.engine.consensus.regenerator import Regenerator
@@ -25,6 +30,7 @@ from parallax_walk.engine.consensus.surveys import Surveys
 from parallax_walk.engine.consensus.vote_delay import list_slow_required_sites
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.weight_keeper import WeightKeeper
+from parallax_walk.engine.consensus.weight_search import WeightSearch
 from parallax_walk.engine.consensus.witnessed_view import create_witnessed_view
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import SLOW_MESSAGE
@@ -82,17 +88,21 @@ class SiteEngine:
         self._quorum_reads = quorum_reads = QuorumReads(context, replica)
         self.reads = Reads(context, witnessed, self.publisher, quorum_reads)
         self._calls = calls = MemberCalls(context, replica)
-        self._coordinator = Coordinator(context, replica, calls)
+        backups = BackupTracker(context, replica, pool)
+        self._coordinator = Coordinator(context, replica, calls, backups)
+        self._backup_writer = BackupWriter(context, replica, weights, log, self._coordinator)
+        self._rebuilder = rebuilder = Rebuilder(context, replica, weights)
         self._acceptor = AcceptorRole(context, replica, self._coordinator)
         self._weight_keeper = WeightKeeper(context, replica, weights)
         self.fleet = FleetSurvey(context)
         self._surveys = Surveys(context, replica)
         self.notices = notices = Notices(context, replica)
         self._fork_checks = ForkChecks(context, replica, neighbors)
-        self._replacer = Replacer(context, replica, weights, calls, notices)
+        create_search = partial(WeightSearch, context, self._surveys, notices, rebuilder)
+        self._replacer = Replacer(context, replica, weights, calls, notices, create_search())
         self.reservations = reservations = Reservations(context, replica, neighbors)
         self.recovery_planner = RecoveryPlanner(
-            context, replica, self._surveys, self.publisher.archive, reservations.stored
+            context, replica, self._surveys, self.publisher.archive, reservations.stored, rebuilder
         )
         self._link_state = link_state = LinkState(context, neighbors, replica.anchor.rank)
         self._gossip = Gossip(context, replica, neighbors, link_state, self.manifests)
@@ -107,7 +117,7 @@ class SiteEngine:
         self._proposer = proposer = Proposer(context, replica, sender, stager)
         self._watchdog = watchdog = Watchdog(context, replica, weights, log)
         self._regenerator = Regenerator(
-            context, replica, weights, watchdog, proposer, self._surveys, notices
+            context, replica, weights, watchdog, proposer, create_search()
         )
         self._receiver = receiver = ReceiverRole(context, replica, weights, log)
         self._start_weights = start_weights = StartWeights(context, replica, weights)
@@ -216,6 +226,7 @@ class SiteEngine:
         self._start_weights.poll()
         self._distributor.poll()
         self._receiver.poll()
+        self._backup_writer.poll()
         self.weights.update_check.check_proposal(self.replica.latest)
         self._acceptor.poll()
         self._regenerator.poll()
@@ -223,6 +234,7 @@ class SiteEngine:
         self._weight_keeper.poll()
         self._coordinator.poll(self._quorum_reads.is_read_overdue)
         self._replacer.poll()
+        self._rebuilder.poll()
         self.publisher.poll()
         self.weights.poll()
         self.reservations.poll()
@@ -299,6 +311,7 @@ class SiteEngine:
             or self._holder.is_busy
             or self._proposer.is_busy
             or self._replacer.is_candidate
+            or self._rebuilder.is_busy
             or self.weights.is_busy
             or self._start_weights.is_busy
             or self.diff_log.is_following
@@ -370,6 +383,7 @@ class SiteEngine:
             *self.diff_log.list_pinned_hashes(),
             *self._weight_keeper.list_pinned_hashes(),
             *self._replacer.list_pinned_hashes(),
+            *self._rebuilder.list_pinned_hashes(),
             *self.publisher.archive.get_pinned_hashes(),
         ]
 

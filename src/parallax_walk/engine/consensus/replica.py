@@ -19,6 +19,7 @@ from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import Chain, Proposal, create_root_chain
 from parallax_walk.protocol.election import list_participants
 from parallax_walk.protocol.forks import Fork, may_have_other_history
+from parallax_walk.protocol.inventory import WeightLabel
 from parallax_walk.protocol.messages import ProtocolMessage, Votes
 from parallax_walk.protocol.outputs import (
     AdvertiseVoter,
@@ -179,9 +180,9 @@ class Replica:
     def set_listed_versions(self, versions: list[Version]) -> None:
         self._catalog.listed_versions = versions
 
-    def add_label(self, record: Record) -> None:
-        """Name the committed `record` in the next file of its weights, however old it is."""
-        self._catalog.add_label(record)
+    def add_label(self, label: WeightLabel) -> None:
+        """Give `label` to the next file of its weights, however old its record is."""
+        self._catalog.add_label(label)
 
     def get_pinned_hashes(self) -> Iterator[bytes]:
         """Yield the weights that a restart, a regeneration, a save or a recovery may need."""

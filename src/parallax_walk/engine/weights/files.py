@@ -130,6 +130,11 @@ class WeightFiles:
         rooted = self._list_rooted(lost)
         return [item for item in self._bases if item in rooted]
 
+    def list_detached_diffs(self) -> dict[bytes, bytes]:
+        """Return the base of each readable diff whose result this disk cannot rebuild."""
+        hashes = self._unusable - self._unreadable_since.keys()
+        return {item: base for item, base in self._bases.items() if base and item in hashes}
+
     def append_diff(
         self, weights_hash: bytes, base_hash: bytes, blob: bytes, is_linked: bool
     ) -> None:
