@@ -72,7 +72,7 @@ groups:
         # Reports are paced to approach the held-out limit without reaching it, so that share
         # alerts for one day when it passes 90%, and again if it reaches 100%.
         expr: >-
-          parallax_privacy_spent_share > 0.9
+          (parallax_privacy_spent_share > 0.9 unless parallax_privacy_waiting_units >= 100)
           or parallax_privacy_held_out_spent_share >= 1
           or (parallax_privacy_held_out_spent_share > 0.9
           unless max_over_time(parallax_privacy_held_out_spent_share[7d] offset 1d) > 0.9)

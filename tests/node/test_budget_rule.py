@@ -14,6 +14,7 @@ from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.reservation_table import Batch, ReservationTable, TableState
 from parallax_walk.protocol.reservations import (
+    Cohort,
     Reading,
     ReleasePermit,
     Reservation,
@@ -83,7 +84,8 @@ class RandomSite:
         if self.random.random() < 0.5:
             self.request_reservation()
             self.deliver_request(-1)
-        if self.permit.allows_release(self.exchange_spending().spent.costs):
+        spent = self.exchange_spending().spent
+        if self.permit.allows_release(spent.costs, spent.cohort):
             self.releases.append(mechanism)
             charged = History(self.budget.files.read_history().charges).compute_totals(2)
             cost = self.min_cost + compute_release_cost(mechanism, 2)
@@ -128,11 +130,11 @@ def create_reservation(cost, run_id=1, **fields):
 def test_lower_request_ends_the_use_of_a_witnessed_reservation():
     permit, spent = ReleasePermit(), create_reservation(0.2).costs
     permit.record_request(first := create_reservation(0.3, serial=1))
-    assert not permit.allows_release(spent)
+    assert not permit.allows_release(spent, Cohort())
     permit.record_witnessed(first)
-    assert permit.allows_release(spent)
+    assert permit.allows_release(spent, Cohort())
     permit.record_request(create_reservation(0.1, serial=2))
-    assert not permit.allows_release(spent)
+    assert not permit.allows_release(spent, Cohort())
 
 
 @pytest.mark.parametrize("step", [1, -1])

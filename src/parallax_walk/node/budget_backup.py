@@ -34,6 +34,7 @@ from parallax_walk.walk.state import decode_walk_state, get_data_position
 POLL_INTERVAL_S, EXCHANGE_TIMEOUT_S, CONFIRMATION_TIMEOUT_S = 1.0, 20.0, 60.0
 # A rejoined site leaves the route if its copy of the reservations stays incomplete for this long.
 READING_TIMEOUT_S = 5.0
+COHORT_RETRY_S = 5.0
 _OUTDATED_FILE_MESSAGE = "the result was charged to an outdated privacy budget file"
 _UNCONFIRMED_MESSAGE = "no majority of the members has witnessed this site's privacy reservation"
 _UNREAD_MESSAGE = (
@@ -86,7 +87,8 @@ class BudgetBackup:
         self.storage_error: str | None = None
         # How often this process has written lost releases to the files.
         self.restore_count = 0
-        # Called after lost releases were written to the files, or their error has ended.
+        # Called after lost releases were written to the files, their error has ended, or the
+        # eligible patients have changed.
         self.on_restore: Callable[[], None] = lambda: None
         self._tests_writing = True
         # The start of the running exchange, and the callbacks of it and of the next one.
@@ -231,7 +233,7 @@ class BudgetBackup:
             return False
         spent, permit = self._result.forecast.spent, self._reservations.permit
         return spent.other_enrolment_ids <= permit.witnessed_enrolment_ids and (
-            permit.allows_release({split: spent.costs[split] for split in splits})
+            permit.allows_release({split: spent.costs[split] for split in splits}, spent.cohort)
         )
 
     def _record_lost_state(self) -> None:
@@ -292,7 +294,8 @@ class BudgetBackup:
                 or not covers_costs(stored.costs, required.costs)
             )
         named_ids = own.other_enrolment_ids if own else frozenset()
-        if is_due or requested.other_enrolment_ids - named_ids:
+        cohort = (own or stored or requested).cohort
+        if is_due or requested.other_enrolment_ids - named_ids or requested.cohort != cohort:
             self._has_requested = True
             reservations.request_reservation(requested)
 
@@ -341,6 +344,10 @@ class BudgetBackup:
             self._result = result
             self._set_storage_error(result.write_error)
         else:
+            if self._result and self._result.status.cohort != result.status.cohort:
+                # The second call follows the refusal of a visit that is running now.
+                for delay_s in (0.0, COHORT_RETRY_S):
+                    self._context.host.clock.call_later(delay_s, self.on_restore)
             self._result, self.storage_error = result, None
             if self._pending_restore:
                 self._pending_restore = None

@@ -1,12 +1,14 @@
 """One comparison of a site's budget files with its reservation. It blocks on files."""
 
+import contextlib
 from typing import NamedTuple
 
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import StorageError
+from parallax_walk.errors import ParallaxError, StorageError
 from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.reservations import (
+    UNKNOWN_IMPORT_ID,
     FileEvidence,
     Guarantee,
     Reading,
@@ -19,6 +21,7 @@ from parallax_walk.storage.layout import RestoreEvidence
 from parallax_walk.training.contribution import BudgetStatus
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.training.privacy.cohorts import change_cohort
 from parallax_walk.training.privacy.forecast import Forecast, forecast_spending
 from parallax_walk.training.privacy.history import (
     COST_TOLERANCE,
@@ -81,13 +84,18 @@ class BudgetExchange:
     def exchange_spending(self, request: ExchangeRequest, tests_writing: bool) -> ExchangeResult:
         """Raise StorageError if a file is unreadable. Unchanged files are not read again."""
         files = self._budget.files
-        key = request, files.get_revisions(), self._budget.shared.read_entries()
+        notes_revision = self._budget.cohorts and self._budget.cohorts.read_revision()
+        key = request, files.get_revisions(), self._budget.shared.read_entries(), notes_revision
         if self._result is not None and not tests_writing and key == self._key:
             return self._result._replace(has_restored_costs=False)
         write_error, has_restored_costs, self._key = None, False, None
         try:
             with files.edit_history(tests_writing) as history:
                 lacked_costs = self._update_history(history, request)
+                if request.settings.enabled and request.reading and not request.is_closed:
+                    # The trainer reports notes that cannot be read.
+                    with contextlib.suppress(ParallaxError, OSError):
+                        self._budget.advance_cohort(history, request.settings)
                 self._budget.share_spending(
                     history, request.settings, request.witnessed_enrolment_ids
                 )
@@ -115,6 +123,7 @@ class BudgetExchange:
     def _update_history(self, history: History, request: ExchangeRequest) -> bool:
         """Return whether `history` lacked a cost."""
         previous_cost, is_restored = _sum_costs(history, request.settings), False
+        previous_cohort = history.cohort
         if self._history is None:
             is_restored = self._start_process(history)
         else:
@@ -132,7 +141,8 @@ class BudgetExchange:
             history.unverified_run = history.run_id, UnknownCause.UNRECORDED_PERIOD
         if request.is_closed:
             _close_run(history)
-        return _sum_costs(history, request.settings) > (1 + COST_TOLERANCE) * previous_cost
+        cost = _sum_costs(history, request.settings)
+        return history.cohort != previous_cohort or cost > (1 + COST_TOLERANCE) * previous_cost
 
     def _start_process(self, history: History) -> bool:
         """Start a run, and return whether the state directory was restored."""
@@ -167,7 +177,8 @@ class BudgetExchange:
         if run_id >= history.run_id:
             history.start_run(self._start_unix_time, run_id)
         is_closed = use.is_closed and run_id == use.run_id
-        if reservation.serial and (is_closed or run_id == use.counted_run_id):
+        is_retired = not history.merge_cohort(reservation.cohort)
+        if is_retired or (reservation.serial and (is_closed or run_id == use.counted_run_id)):
             return
         accountant = create_filter(settings.epsilon, settings.delta)
         previous_cost = history.compute_cost("training", accountant)
@@ -189,6 +200,9 @@ def _verify_history(history: History, reading: Reading, request: ExchangeRequest
         history.incomplete_run_id = history.run_id
     if history.has_pending_declaration:
         history.add_bounds(dict(history.declaration.bounds))
+        if history.declaration.has_spending:
+            # The lost releases may have sampled patients whom the notes no longer have.
+            history.merge_cohort(change_cohort(history.cohort, UNKNOWN_IMPORT_ID))
         history.declaration = history.declaration._replace(state=DeclarationState.FINAL)
         if history.is_incomplete and not history.declaration.bounds:
             return

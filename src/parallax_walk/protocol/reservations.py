@@ -17,6 +17,8 @@ from msgspec.structs import replace
 from parallax_walk.protocol.records import Position
 
 MAX_ORDER = 256
+# No notes directory has this import.
+UNKNOWN_IMPORT_ID = 0
 Order = Annotated[int, msgspec.Meta(ge=2, le=MAX_ORDER)]
 SplitName = Literal["training", "held_out"]
 # The bound leaves room for later ids in a 64-bit column.
@@ -69,6 +71,27 @@ def select_stricter(first: Guarantee | None, second: Guarantee | None) -> Guaran
     return first.select_stricter(second) if first else second
 
 
+class Cohort(NamedTuple):
+    """The patients on whom the budget is being spent. Every cost refers to one cohort.
+
+    They arrived after the import `start_import_id`, up to and including `end_import_id`. No
+    release has sampled a later patient, and none will sample an earlier one again.
+    """
+
+    number: Annotated[int, msgspec.Meta(ge=0)] = 0
+    # Orders the states of a cohort. It is 0 until the site has compared it with its notes.
+    changed_us: RunId = 0
+    start_import_id: int = UNKNOWN_IMPORT_ID
+    end_import_id: int = UNKNOWN_IMPORT_ID
+
+    def merge_copy(self, other: "Cohort") -> "Cohort":
+        """A cohort that changed after its successor began may have taken in any patient."""
+        earlier, later = sorted((self, other))
+        if earlier.changed_us > later.changed_us:
+            return Cohort(later.number, earlier.changed_us + 1)
+        return later
+
+
 class Reservation(msgspec.Struct, frozen=True, array_like=True):
     """An upper bound of the cost of a site's runs up to `run_id`. Each process starts a run."""
 
@@ -87,6 +110,7 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
     is_lower_bound: bool = False
     # The other enrolments that use the site's notes, which a restored disk may not show.
     other_enrolment_ids: frozenset[str] = frozenset()
+    cohort: Cohort = Cohort()
 
     @property
     def is_migrated(self) -> bool:
@@ -115,6 +139,7 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
             serial=0,
             is_lower_bound=self.is_lower_bound and other.is_lower_bound,
             other_enrolment_ids=self.other_enrolment_ids | other.other_enrolment_ids,
+            cohort=self.cohort.merge_copy(other.cohort),
         )
 
 
@@ -148,10 +173,10 @@ class ReleasePermit:
             del self._reservations[: self._reservations.index(reservation)]
             self._has_witnessed = True
 
-    def allows_release(self, spent: Costs) -> bool:
+    def allows_release(self, spent: Costs, cohort: Cohort) -> bool:
         """`spent` includes the result. Any later request may replace the witnessed reservation."""
         return self._has_witnessed and all(
-            covers_costs(item.costs, spent) for item in self._reservations
+            item.cohort == cohort and covers_costs(item.costs, spent) for item in self._reservations
         )
 
 

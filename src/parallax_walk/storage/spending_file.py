@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import compute_hash
+from parallax_walk.protocol.reservations import Cohort
 from parallax_walk.storage.continuity import get_runtime_directory
 from parallax_walk.storage.files import write_file
 from parallax_walk.storage.mounts import get_mount_identity
@@ -38,6 +39,7 @@ class SpendingEntry(msgspec.Struct, frozen=True):
     visit_count: int = 0
     # The other enrolments that its consortium knows of, or learns of before its first release.
     known_enrolment_ids: tuple[str, ...] = ()
+    cohort: Cohort = Cohort()
 
 
 class NotesSpending(msgspec.Struct):

@@ -125,7 +125,9 @@ class NoteUpdater:
         if unit := tables.find_unit("digest = ?", patient):
             unit_id = unit.survivor_id
             self._counts.moved_count += unit_id != note.unit_id and source.is_patient
-            self._counts.linked_count += not source.is_patient
+            if not source.is_patient:
+                self._counts.linked_count += 1
+                tables.mark_old_unit(unit_id)
         elif source.is_patient:
             unit_id, patient = note.unit_id, note.patient
         else:

@@ -1,6 +1,7 @@
 """Selects the split of each patient who gets their first notes. No note changes its split."""
 
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
+from parallax_walk.notes.merge.origins import record_arrivals
 from parallax_walk.notes.merge.patients import Patients
 from parallax_walk.notes.withdrawals.entries import Kind
 
@@ -35,6 +36,7 @@ def publish_notes(patients: Patients, held_out_fraction: float = DEFAULT_HELD_OU
     tables.mark_added_notes()
     tables.execute(_INHERIT_TEXT_SPLITS)
     _inherit_splits(patients, held_out_fraction)
+    record_arrivals(withdrawals)
     return tables.publish_changes()
 
 

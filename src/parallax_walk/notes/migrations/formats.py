@@ -10,6 +10,7 @@ from parallax_walk.notes.merge.rule import LIVE_ACTIONS
 from parallax_walk.notes.migrations import version_4
 from parallax_walk.notes.migrations.entries import VERSION_2
 from parallax_walk.notes.migrations.sources import convert_sources
+from parallax_walk.notes.store.arrivals import ARRIVAL_SCHEMA, has_arrivals, read_imports
 from parallax_walk.notes.store.database import (
     MERGE_SCHEMA,
     NOTES_FORMAT_VERSION,
@@ -24,10 +25,12 @@ _INSERT_UNIT = "INSERT INTO units VALUES (?, ?, ?, ?, ?, ?, NULL, 0, ?)"
 _INSERT_NOTE = "INSERT INTO notes VALUES (?, ?, ?, ?, ?, ?, NULL, NULL)"
 _COPIED_TABLES = (
     *("withdrawal_entries", "sources", "heads", "history", "resolutions", "links", "pairs"),
-    *version_4.EARLIER_TABLES,
+    *("imports", "origins", *version_4.EARLIER_TABLES),
 )
 # A new directory keeps the split and the patient of each note of the previous one, but no note.
 _FORGET_NOTES = (
+    "REPLACE INTO origins SELECT unit_id, 0 FROM units WHERE NOT is_patient AND unit_id IN "
+    "(SELECT unit_id FROM notes)",
     """INSERT OR IGNORE INTO withheld_texts SELECT text_digest
     FROM notes CROSS JOIN units USING (unit_id) WHERE notes.is_held_out != units.is_held_out""",
     """INSERT OR IGNORE INTO units (digest, is_patient, is_held_out)
@@ -45,14 +48,26 @@ _FORGET_NOTES = (
 
 def open_tables(writer: StoreWriter, previous_directory: Path | None = None) -> NoteTables:
     """Call it at the start of a transaction. A new store inherits from `previous_directory`."""
+    with contextlib.ExitStack() as stack:
+        origin: NotesDatabase = writer
+        if writer.read_format_version() == 0 and previous_directory is not None:
+            origin = stack.enter_context(contextlib.closing(NotesDatabase(previous_directory)))
+            # One snapshot, although a command may be changing it.
+            origin.read_integer("BEGIN")
+        earlier_import_ids = [] if has_arrivals(origin) else list(read_imports(origin))
+        for statement in ARRIVAL_SCHEMA:
+            writer.execute(statement)
+        tables = _convert_store(writer) if origin is writer else _inherit_state(writer, origin)
+    for import_id in earlier_import_ids:
+        query = "INSERT INTO imports SELECT ?, coalesce(max(unit_id), 0) FROM units"
+        writer.execute(query, (import_id,))
+    return tables
+
+
+def _convert_store(writer: StoreWriter) -> NoteTables:
     format_version = writer.read_format_version()
     if format_version == NOTES_FORMAT_VERSION:
         return NoteTables(writer, writer.load_key())
-    if format_version == 0 and previous_directory is not None:
-        with contextlib.closing(NotesDatabase(previous_directory)) as previous:
-            # One snapshot, although a command may be changing it.
-            previous.read_integer("BEGIN")
-            return _inherit_state(writer, previous)
     if format_version > 2:
         writer.execute("ALTER TABLE notes RENAME COLUMN version TO patient")
         writer.execute("ALTER TABLE units ADD COLUMN has_split INTEGER NOT NULL DEFAULT 1")

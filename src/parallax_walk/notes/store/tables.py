@@ -111,6 +111,10 @@ class NoteTables:
         self.execute(query, (digest, is_held_out))
         return self.writer.read_integer("SELECT unit_id FROM units WHERE digest = ?", digest)
 
+    def mark_old_unit(self, unit_id: int) -> None:
+        """Put the unit into the first cohort, as every note without a patient is."""
+        self.execute("REPLACE INTO origins VALUES (?, 0)", (unit_id,))
+
     def add_note(self, note: StoredNote, text: bytes) -> None:
         """The note gets a new `note_id`."""
         note_id = self.last_note_id = self.last_note_id + 1
@@ -230,6 +234,8 @@ class NoteTables:
         )
         if unit.note_count == 1:
             self._fill_gap("units", unit.is_held_out, unit.number)
+        if not unit.is_patient:
+            self.mark_old_unit(unit.unit_id)
         self.execute(
             "UPDATE units SET note_count = ?, number = ? WHERE unit_id = ?",
             (unit.note_count - 1, unit.number if unit.note_count > 1 else None, unit.unit_id),

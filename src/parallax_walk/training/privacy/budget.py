@@ -1,5 +1,6 @@
 """A site's lifetime privacy budget. This module does not import torch."""
 
+import contextlib
 import time
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
@@ -9,15 +10,23 @@ from msgspec.structs import replace
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError, WorkerError
 from parallax_walk.notes.corpus import SPLITS, Split
+from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import compute_hash
-from parallax_walk.protocol.reservations import UnknownCause
+from parallax_walk.protocol.reservations import Cohort, UnknownCause
 from parallax_walk.protocol.versions import Measurement
 from parallax_walk.storage.continuity import KERNEL_BOOT_ID_PATH, get_runtime_directory
 from parallax_walk.storage.files import write_file
 from parallax_walk.storage.mounts import get_mount_identity
-from parallax_walk.training.contribution import BudgetStatus
+from parallax_walk.training.contribution import BudgetStatus, CohortStatus
 from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.cohorts import (
+    CohortReader,
+    CohortView,
+    advance_cohort,
+    confirm_cohort,
+)
 from parallax_walk.training.privacy.history import (
     UNBOUNDED_COST,
     BoundKey,
@@ -28,6 +37,7 @@ from parallax_walk.training.privacy.history import (
     Mechanism,
 )
 from parallax_walk.training.privacy.history_files import HistoryFiles, read_copy
+from parallax_walk.training.privacy.plan import compute_step_allowance, create_budget_error
 from parallax_walk.training.privacy.shared_spending import SharedSpending
 
 STATE_COPY_NAME = "privacy-budget-copy"
@@ -65,8 +75,15 @@ class PrivacyBudget:
     """
 
     def __init__(
-        self, path: Path, copy_paths: Sequence[Path] = (), shared: SharedSpending | None = None
+        self,
+        path: Path,
+        copy_paths: Sequence[Path] = (),
+        shared: SharedSpending | None = None,
+        cohorts: CohortReader | None = None,
     ) -> None:
+        self.cohorts = cohorts
+        # The cohort that this object's charges have sampled.
+        self._selected_cohort: Cohort | None = None
         self.shared = shared or SharedSpending(path)
         self.path = path
         self.copy_paths = copy_paths
@@ -79,6 +96,54 @@ class PrivacyBudget:
         with self.files.edit_history() as history:
             others = self.shared.read_others(history, accountant)
             return others.add_history(history, split, accountant)
+
+    def select_cohort(self, notes: NoteDataset, settings: PrivacySettings) -> None:
+        """Restrict `notes` to the units that may be sampled. Call it within their snapshot."""
+        if self.cohorts is None:
+            return
+        with self.files.edit_history() as history:
+            if (view := self.advance_cohort(history, settings)) is None:
+                if error := self.describe_history(history, settings).error:
+                    raise PrivacyBudgetError(error)
+                raise WorkerError("the node has not verified the spent privacy budget yet")
+        if notes.read_import_ids() - view.imports.keys():
+            raise WorkerError("the notes directory was replaced while it was being read")
+        self._selected_cohort = history.cohort
+        notes.select_units(view.positions)
+
+    def advance_cohort(self, history: History, settings: PrivacySettings) -> CohortView | None:
+        """Admit new patients within `files.edit_history`, unless the spending is unknown."""
+        if not (self.cohorts and history.is_verified) or self._describe_unknown_spending(history):
+            return None
+        accountant = create_filter(settings.epsilon, settings.delta)
+        while True:
+            with self.shared.record_costs(history, accountant) as others:
+                if others.error:
+                    return None
+                costs = [others.add_history(history, split, accountant) for split in SPLITS]
+                share = costs[0] / accountant.limit
+                visit_count = history.committed_visit_count + others.visit_count
+                try:
+                    compute_step_allowance(settings, costs[0], 1, visit_count)
+                except PrivacyBudgetError:
+                    share = 1.0
+                view = self.cohorts.read_view(cohort := history.cohort)
+                history.merge_cohort(advance_cohort(cohort, view, share, any(costs)))
+            if history.cohort == cohort:
+                return view
+
+    def confirm_patients(self, settings: PrivacySettings) -> None:
+        """Record that the notes directory has every patient whom the site has ever stored."""
+        if self.cohorts is None:
+            raise ConfigurationError("notes.directory is not set, so there are no patients")
+        accountant = create_filter(settings.epsilon, settings.delta)
+        with self.files.edit_history() as history, self.shared.record_costs(history, accountant):
+            if error := self.describe_history(history, settings).error:
+                raise PrivacyBudgetError(error)
+            view = self.cohorts.read_view(history.cohort)
+            if view.status.is_complete or not history.cohort.changed_us:
+                raise ConfigurationError("the node has not asked for a confirmation")
+            history.merge_cohort(confirm_cohort(history.cohort, view))
 
     def share_spending(
         self, history: History, settings: PrivacySettings, witnessed_ids: Collection[str] = ()
@@ -123,7 +188,15 @@ class PrivacyBudget:
             self._describe_unknown_spending(history) or others.error,
             others.costs["training"] / accountant.limit,
             others.budget_files,
+            self._describe_cohort(history),
         )
+
+    def _describe_cohort(self, history: History) -> CohortStatus | None:
+        """The trainer and `doctor` report notes that cannot be read."""
+        with contextlib.suppress(ParallaxError, OSError):
+            if self.cohorts is not None and history.cohort.changed_us:
+                return self.cohorts.read_view(history.cohort).status
+        return None
 
     def charge_release(
         self, mechanism: Mechanism, settings: PrivacySettings, end_position: int | None = None
@@ -193,6 +266,7 @@ class PrivacyBudget:
             )
             if not is_valid:
                 history.declaration = Declaration()
+            has_spending = history.declaration.has_spending or any(shares.values())
             shares = self.shared.apply_declaration(history, accountant, shares)
             run_id = history.start_run(time.time())
             declarations = {
@@ -213,6 +287,7 @@ class PrivacyBudget:
                 settings.delta,
                 self._marker_path.stat().st_ctime_ns,
                 (*history.declaration.bounds, *declarations.items()),
+                has_spending,
             )
 
     def check_declaration(
@@ -242,8 +317,21 @@ class PrivacyBudget:
         # The checksum covers the types, and the file's columns hold floats.
         split, noise_multiplier, sample_rate = mechanism
         key = history.run_id, Mechanism(split, float(noise_multiplier), float(sample_rate))
-        history.charges[key] = history.charges.get(key, 0) + 1
-        return self.shared.record_charge(history, split, accountant)
+        history.merge_cohort(cohort := self._selected_cohort or history.cohort)
+        with self.shared.record_costs(history, accountant) as others:
+            if others.error:
+                raise PrivacyBudgetError(others.error)
+            if cohort != history.cohort and not self._is_part_of(cohort, history.cohort):
+                raise WorkerError("the cohort of patients has changed since it was sampled")
+            history.charges[key] = history.charges.get(key, 0) + 1
+            if not (spent := others.add_history(history, split, accountant)) <= accountant.limit:
+                raise create_budget_error(accountant)
+        return spent
+
+    def _is_part_of(self, sampled: Cohort, current: Cohort) -> bool:
+        return sampled.number == current.number and (
+            self.cohorts is None or sampled.end_import_id in self.cohorts.read_view(current).imports
+        )
 
     def _read_mount_key(self) -> bytes:
         """Return no bytes for a file system that can be rolled back while it is mounted."""
@@ -309,4 +397,5 @@ def open_budget(config: NotesConfig) -> PrivacyBudget:
     copy_paths = [Path(name) for name in config.privacy_budget_copies]
     path = Path(config.privacy_budget_file)
     shared = SharedSpending(path, config.directory, config.enrolment_id)
-    return PrivacyBudget(path, copy_paths, shared)
+    cohorts = CohortReader(Path(config.directory)) if config.directory else None
+    return PrivacyBudget(path, copy_paths, shared, cohorts)

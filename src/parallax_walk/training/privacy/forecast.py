@@ -40,7 +40,13 @@ def forecast_spending(history: History, settings: PrivacySettings) -> Forecast:
     accountant = create_filter(settings.epsilon, settings.delta)
     totals = history.compute_totals(accountant.order)
     other_ids = frozenset(history.other_enrolment_ids)
-    spent = Reservation(totals, history.run_id, history.visit_count, other_enrolment_ids=other_ids)
+    spent = Reservation(
+        totals,
+        history.run_id,
+        history.visit_count,
+        other_enrolment_ids=other_ids,
+        cohort=history.cohort,
+    )
     if not (visit_share := _estimate_visit_share(history, settings)):
         return Forecast(spent, spent, spent, spent)
     ratios = _estimate_order_ratios(history, totals["training"], accountant.order)

@@ -11,6 +11,7 @@ import msgspec
 from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.protocol.reservations import (
     MAX_ORDER,
+    Cohort,
     CostCurve,
     Costs,
     Guarantee,
@@ -28,6 +29,8 @@ RESERVED_ORDERS = (*range(2, 13), 16, 24, 32, 48, 64, 91)
 COST_TOLERANCE = 1e-9
 # A declared cost that exhausts every limit. It is finite because a reservation must be.
 UNBOUNDED_COST = 1e9
+# The fields of a history that start anew with each cohort.
+_COHORT_FIELDS = ("charges", "bounds", "visit_count", "forfeited_share")
 
 
 class Mechanism(NamedTuple):
@@ -70,6 +73,8 @@ class Declaration(NamedTuple):
     # The ctime of the marker file that the command wrote, which no copy of that file has.
     marker_time_ns: int = 0
     bounds: tuple[tuple[BoundKey, float], ...] = ()
+    # Whether a share above 0 was declared, even one that the files already showed.
+    has_spending: bool = False
 
 
 class ReservationUse(NamedTuple):
@@ -96,7 +101,7 @@ class ExampleShare(NamedTuple):
 
 
 class History(msgspec.Struct):
-    """Every value only grows, so the greatest one in any copy is the newest.
+    """Within a cohort, every value only grows, so the greatest one in any copy is the newest.
 
     A run is a sequence of releases during which the files cannot have gone back. Runs add up, so a
     copy that appears late is counted once.
@@ -131,6 +136,7 @@ class History(msgspec.Struct):
     guarantee: Guarantee | None = None
     # The other enrolments that have used the same notes, sorted.
     other_enrolment_ids: tuple[str, ...] = ()
+    cohort: Cohort = Cohort()
 
     @property
     def committed_visit_count(self) -> int:
@@ -231,9 +237,20 @@ class History(msgspec.Struct):
         selected, cost = self.select_filter(split, accountant)
         return cost * (accountant.limit / selected.limit)
 
+    def merge_cohort(self, cohort: Cohort) -> bool:
+        """Return whether the costs of `cohort` count. Those of a retired one are dropped."""
+        if cohort.number > self.cohort.number:
+            for name in _COHORT_FIELDS:
+                setattr(self, name, getattr(History(), name))
+        self.cohort = self.cohort.merge_copy(cohort)
+        return cohort.number == self.cohort.number
+
     def merge_copy(self, other: "History") -> None:
+        omitted_names = () if self.merge_cohort(other.cohort) else _COHORT_FIELDS
         for name, value in msgspec.structs.asdict(other).items():
             own = getattr(self, name)
+            if name in omitted_names:
+                continue
             if isinstance(own, dict):
                 own |= {key: max(item, own.get(key, item)) for key, item in value.items()}
             elif name == "guarantee":

@@ -85,11 +85,16 @@ def plan_pace(
 
     def create_pace(cause: PaceCause, free_update_count: int, start_visit_count: float) -> Pace:
         interval_s = compute_round_s(privacy, start_visit_count) / len(ready_counts)
-        remaining_count = max(0, count_updates_until(privacy.planned_visit_count))
+        cohort_count = 1 + ready_counts.mean() // privacy.planned_visit_count
+        remaining_count = count_updates_until(cohort_count * privacy.planned_visit_count)
         return Pace(cause, max(0, free_update_count), interval_s, remaining_count)
 
     half_count, paces = _count_half_budget_visits(privacy), []
     start_count = count_full_speed_visits(privacy, trainer_count)
+    # After the planned visits, those of each later cohort of patients last `paced_days`.
+    is_late = update_count >= privacy.full_speed_steps
+    if is_late and count_updates_until(privacy.planned_visit_count) <= 0:
+        start_count = 0
     if start_count < privacy.planned_visit_count:
         free_count = max(privacy.full_speed_steps - update_count, count_updates_until(half_count))
         paces.append(create_pace(PaceCause.BUDGET, free_count, start_count))

@@ -13,13 +13,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.storage.continuity import KERNEL_BOOT_ID_PATH
 from parallax_walk.storage.spending_file import SpendingEntry, SpendingFile
 from parallax_walk.training.privacy.accountant import RenyiFilter, create_filter
 from parallax_walk.training.privacy.history import UNBOUNDED_COST, History
-from parallax_walk.training.privacy.plan import create_budget_error
 
 _COPY_SUFFIX = ".notes.json"
 # At the default delta, every epsilon from 2 up selects an order of at most this.
@@ -36,8 +34,9 @@ _UNINFORMED_MESSAGE = (
     "the privacy budget is not shared yet: these notes were also used as {}, whose consortium has "
     f"not recorded this enrolment, {_REMEDY}"
 )
+_NO_COSTS: dict[str, dict[int, float]] = {split: {2: 0.0} for split in SPLITS}
 # Stands for an enrolment that only a reservation or the budget file names. It is unconfirmed.
-_LOST_ENTRY = SpendingEntry(0, "lost in a restore", {split: {2: 0.0} for split in SPLITS})
+_LOST_ENTRY = SpendingEntry(0, "lost in a restore", _NO_COSTS)
 
 Entries = dict[str, SpendingEntry]
 
@@ -101,17 +100,8 @@ class SharedSpending:
         others = self.read_others(history, create_filter(settings.epsilon, settings.delta))
         return history.committed_visit_count + others.visit_count
 
-    def record_charge(self, history: History, split: Split, accountant: RenyiFilter) -> float:
-        """Store `history` with its new charge and return the total, or raise PrivacyBudgetError."""
-        with self._record_costs(history, accountant) as others:
-            if others.error:
-                raise PrivacyBudgetError(others.error)
-            if not (spent := others.add_history(history, split, accountant)) <= accountant.limit:
-                raise create_budget_error(accountant)
-        return spent
-
     @contextlib.contextmanager
-    def _record_costs(
+    def record_costs(
         self,
         history: History,
         accountant: RenyiFilter,
@@ -147,7 +137,7 @@ class SharedSpending:
     ) -> None:
         """Store the costs also for a later consortium that has a stricter limit."""
         if self._file is not None and self._file.path.parent.is_dir():
-            with self._record_costs(
+            with self.record_costs(
                 history, accountant, is_known, _MAX_PRECOMPUTED_ORDER, witnessed_ids
             ):
                 pass
@@ -187,9 +177,17 @@ class SharedSpending:
         return not entry.has_ended and self._enrolment_id not in entry.known_enrolment_ids
 
     def _join_entries(self, entries: Entries, history: History, accountant: RenyiFilter) -> None:
-        """Mark the entries that may be outdated, and take over that of a former enrolment."""
+        """Mark the entries that may be outdated, and take over that of a former enrolment.
+
+        All enrolments share one cohort, so what any has spent on a retired one no longer counts.
+        """
         if self._file is None:
             return
+        for entry in entries.values():
+            history.merge_cohort(entry.cohort)
+        for key, entry in entries.items():
+            if entry.cohort.number < history.cohort.number:
+                entries[key] = replace(entry, costs=_NO_COSTS, visit_count=0, cohort=history.cohort)
         for lost_id in {*history.other_enrolment_ids} - {*entries, self._enrolment_id}:
             entries[lost_id] = _LOST_ENTRY
         # A restore from a disk image keeps every ctime, but needs a reboot or a new mount.
@@ -243,6 +241,7 @@ class SharedSpending:
             boot_id,
             visit_count=history.committed_visit_count,
             known_enrolment_ids=(previous.known_enrolment_ids if previous else tuple(entries)),
+            cohort=history.cohort,
         )
         _set_entry(entries, self._enrolment_id, entry)
 

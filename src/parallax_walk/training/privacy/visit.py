@@ -90,6 +90,7 @@ class PrivateTrainer:
         self._settings = TrainingSettings()
         self._committed_visit_count = 0
         self._plan: VisitPlan | None = None
+        self._planned_revision: object = None
         self._executor = ThreadPoolExecutor(1, "charge")
         # The first job starts the thread, which would delay the first visit.
         self._executor.submit(lambda: None)
@@ -98,8 +99,8 @@ class PrivateTrainer:
         """Raise PrivacyBudgetError if the budget is spent, or its spending is unknown."""
         self._plan = None
         self._steps.check_gradient(settings.sequence_length)
-        unit_count, parameter_count = self._notes.training_unit_count, self._count_parameters()
         spent = self._update_survey(settings, data_position, limit_s)
+        unit_count, parameter_count = self._notes.training_unit_count, self._count_parameters()
         site, is_slow, step_s = self._fit_to_machine(settings, spent, limit_s)
         layout = self._steps.plan_layout(_create_step_plan(settings, site))
         # The mean of k independent notes has sqrt(k) times the signal of one.
@@ -120,7 +121,7 @@ class PrivateTrainer:
             layout.token_count,
         )
         self._steps.prepare_step(plan.step, indices)
-        self._plan = plan
+        self._plan, self._planned_revision = plan, self._notes.revision
 
     def run_visit(self, request: VisitRequest, timer: PassTimer) -> VisitResult:
         plan = self._take_plan(request)
@@ -230,6 +231,9 @@ class PrivateTrainer:
         self._settings = settings
         self._surveys.max_duration_s = limit_s * _SURVEY_DEADLINE_UTILIZATION
         self._budget.verify_history(data_position)
+        self._budget.select_cohort(self._notes, settings.privacy)
+        if self._notes.training_note_count and not self._notes.training_unit_count:
+            raise PrivacyBudgetError("no stored patient is eligible under the privacy budget")
         with self._budget.files.edit_history() as history:
             visit_count = self._budget.shared.count_visits(history, settings.privacy)
         self._committed_visit_count = visit_count
@@ -275,6 +279,8 @@ class PrivateTrainer:
 
     def _take_plan(self, request: VisitRequest) -> VisitPlan:
         plan, limit_s = self._plan, request.deadline - time.monotonic()
+        if plan is not None and self._planned_revision != self._notes.revision:
+            self._budget.select_cohort(self._notes, request.settings.privacy)
         key = (request.settings, request.data_position, self._notes.training_unit_count)
         if plan is None or plan[: len(key)] != key or plan.step_s > limit_s:
             # A survey that is due takes its time from the visit, so the step is fitted to the rest.
