@@ -58,3 +58,8 @@ One shared text cannot suffice in general: a patient with 30 notes would soon me
 
 `tests/node/test_budget_cohorts.py` runs seeded histories on real stores and budget files, with one and two enrolments. Every text names its true person. The oracle reads all units that a release could sample,
 and charges those persons from the closed form of the Gaussian mechanism.
+
+The oracle found each of four planted bugs within the six seeds: ignoring a lost import (3 seeds), ignoring links and shared texts (2), ignoring the reservation's cohort (3) and ignoring another enrolment's (2).
+It missed a fifth, a doubt that ends when the newer notes are put back, which therefore has a test of its own. Forty further seeds showed no excess; one ended early at a question of the importer, and two reached only the second cohort.
+
+On three real nodes, a walk that had stopped with all budgets spent committed its next update 0.5 s and 1.5 s after the import had ended (two runs).

@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -12,6 +13,7 @@ from parallax_walk.protocol.reservations import Cohort
 from parallax_walk.training.contribution import CohortStatus
 from parallax_walk.training.privacy import cohorts
 from parallax_walk.training.privacy.budget import Mechanism, open_budget
+from tests.node.budget_consortium import STEP, BudgetConsortium
 from tests.node.cohort_site import SETTINGS, Enrolment, Hospital, copy_directory
 from tests.notes.note_files import run_data_command
 
@@ -169,6 +171,19 @@ def test_restored_notes_admit_nobody_until_confirmed(
     assert site.spend_budget() == names
 
 
+def test_putting_the_newer_notes_back_does_not_end_the_doubt(hospital, site, tmp_path):
+    older = copy_directory(hospital.notes, tmp_path / "older")
+    admit_patients(hospital)
+    assert site.release_result()
+    newer = copy_directory(hospital.notes, tmp_path / "newer")
+    copy_directory(older, hospital.notes)
+    names = admit_patients(hospital)
+    assert site.spend_budget() == names
+    copy_directory(newer, hospital.notes)
+    hospital.import_patients(names, *ONLY_TRAINING)
+    assert not site.release_result()
+
+
 def test_lost_budget_files_need_no_confirmation(hospital, site):
     names = admit_patients(hospital)
     assert site.release_result() == names
@@ -227,6 +242,25 @@ def test_budget_files_do_not_grow_with_the_cohorts(hospital, site):
         history = site.budget.files.read_history()
         sizes.append((len(history.charges), len(history.bounds)))
     assert (history.cohort.number, set(sizes)) == (8, {(1, 0)})
+
+
+def test_node_starts_the_next_cohort_and_the_members_restore_it(hospital, tmp_path, monkeypatch):
+    admit_patients(hospital)
+    (tmp_path / "consortium").mkdir()
+    consortium = BudgetConsortium(tmp_path / "consortium", monkeypatch)
+    consortium.budget.cohorts = cohorts.CohortReader(hospital.notes)
+    consortium.loop.run_for(5)
+    backup, consortium.backup.on_restore = consortium.back_up_machine(), Mock()
+    assert consortium.release_result(Mechanism("training", 1.0, 1.0), 1)
+    admit_patients(hospital, 12)
+    consortium.loop.run_for(2)
+    consortium.backup.on_restore.assert_called_once()
+    assert consortium.release_result(STEP, 2)
+    expected = consortium.backup.get_status()
+    assert expected.cohort == CohortStatus(1, 12, 0, 3, True) and 0 < expected.spent_share < 0.1
+    consortium.restore_machine(backup)
+    consortium.start_node(20)
+    assert consortium.backup.get_status() == expected
 
 
 class RandomHistory:
