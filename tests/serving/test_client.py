@@ -26,7 +26,7 @@ from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.step_store import StepStore
 from parallax_walk.status import RecoveryPlan
-from parallax_walk.training.contribution import BudgetStatus
+from parallax_walk.training.contribution import BudgetStatus, CohortStatus
 from tests.serving.fakes import FakeBackend, create_weights
 
 
@@ -146,7 +146,8 @@ def test_metrics_have_bounded_labels(start_server):
 
 def test_alert_rules_use_only_exported_metrics(start_server):
     server = start_server()
-    server.backend.status_changes["privacy_budget"] = BudgetStatus(0.5, 0.1, 6.3, 8.0)
+    budget = BudgetStatus(0.5, 0.1, 6.3, 8.0, cohort=CohortStatus(0, 900, 10, 0, True))
+    server.backend.status_changes["privacy_budget"] = budget
     server.post_completion()
     pattern = re.compile(r"parallax_\w+")
     exported = set(pattern.findall(server.send_request("GET", "/metrics").data.decode()))

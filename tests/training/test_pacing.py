@@ -39,6 +39,13 @@ def test_budget_that_ends_before_the_step_is_not_paced():
     assert plan_visits([999] * 24) == Pace()
 
 
+@pytest.mark.parametrize(("site_count", "visit_count"), [(24, 4000), (600, 1000), (600, 30_000)])
+def test_visits_of_a_later_cohort_last_30_days(site_count, visit_count):
+    pace = plan_visits([visit_count] * site_count)
+    assert pace.remaining_update_count == 1000 * site_count
+    assert pace.remaining_update_count * pace.interval_s == pytest.approx(30 * SECONDS_PER_DAY)
+
+
 @pytest.mark.parametrize("ready_count", [1, 2, 12])
 def test_minority_is_paced_after_a_lead_of_four_visits(ready_count):
     def plan_lead(lead):

@@ -356,8 +356,8 @@ def _check_privacy(config: NodeConfig, manifest: Manifest) -> Check | str:
     try:
         plan_next_step(config, manifest, unit_count=1)
     except PrivacyBudgetError:
-        fix = "the site still votes and serves; it trains again if training.privacy.epsilon rises"
-        return Check("privacy", "warning", f"{detail}, and the rest covers no full step", fix)
+        fix = "the site still serves; it trains again with new patients or a higher epsilon"
+        return Check("privacy", "warning", f"{detail}; the rest covers no full step", fix)
     return detail
 
 

@@ -100,7 +100,9 @@ def predict_contribution(config: NodeConfig, manifest: Manifest) -> Contribution
     from parallax_walk.training.privacy.survey import SURVEY_SUFFIX, LengthSurveys
 
     spent = read_spent_cost(config, manifest)
-    plan = plan_next_step(config, manifest, max(1, notes.training_unit_count))
+    cohort = open_site_budget(config, manifest).read_status(settings.privacy).cohort
+    unit_count = cohort.eligible_count if cohort else notes.training_unit_count
+    plan = plan_next_step(config, manifest, max(1, unit_count))
     survey_path = Path(config.notes.privacy_budget_file).with_suffix(SURVEY_SUFFIX)
     step = StepPlan(plan.sample_rate, plan.noise_multiplier, settings.sequence_length)
     LengthSurveys(lambda *_: None, survey_path).check_stored_survey(step, notes)

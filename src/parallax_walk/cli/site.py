@@ -109,6 +109,25 @@ def declare_budget(
     print_result(as_json, status, f"{status.describe_spending()}.")
 
 
+@site_app.command("confirm-patients")
+def confirm_patients(config_file: ConfigArgument, as_json: JsonOption = False) -> None:
+    """State that the notes directory has every patient that this site has ever imported.
+
+    Run it when the status asks for it, after you have imported every export again that the notes
+    may lack. Patients who arrive later then get a privacy budget of their own.
+    """
+    from parallax_walk.admin.doctor import load_site_manifest
+    from parallax_walk.admin.training_check import open_site_budget
+    from parallax_walk.config.loading import load_node_config
+
+    config = load_node_config(config_file)
+    manifest = load_site_manifest(config)
+    budget, privacy = open_site_budget(config, manifest), manifest.training.privacy
+    budget.confirm_patients(privacy)
+    status = budget.read_status(privacy)
+    print_result(as_json, status, f"{status.describe_spending()}.")
+
+
 def _print_request(request_file: Path, as_json: bool, next_step: str) -> None:
     from parallax_walk.admin.certificates import get_key_fingerprint, load_signing_request
 

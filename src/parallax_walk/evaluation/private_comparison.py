@@ -4,6 +4,7 @@ Units are read in a reserved time and scored in batches of one shape, so neither
 unit's score depends on another note.
 """
 
+import copy
 from collections.abc import Callable
 from functools import partial
 
@@ -65,8 +66,11 @@ def compare_privately(
     measures_loss: bool = True,
 ) -> Steps[Measurement]:
     """If no comparison covers the newest training units, `example_share` is from all of them."""
+    # The selection of a cohort must not outlast the comparison.
+    notes = copy.copy(notes)
     release_report = partial(_release_report, scorer, notes_config, notes, request, token_count)
     with notes.hold_snapshot():
+        open_budget(notes_config).select_cohort(notes, request.settings.privacy)
         is_covered = not has_unmeasured_units(notes)
     if is_covered:
         return (yield from release_report(measures_loss, is_covered))
@@ -114,6 +118,7 @@ def _release_report(
     budget = open_budget(notes_config)
     with notes.hold_snapshot():
         budget.verify_history(request.data_position)
+        budget.select_cohort(notes, privacy)
         notes_key = _compute_notes_key(notes_config, notes)
         if not measures_loss:
             stored = budget.read_example_share(privacy)

@@ -59,6 +59,12 @@ def list_learning_gauges(
                 "1 while the budget file is unreadable or out of date.",
             ),
         }
+        if cohort := budget.cohort:
+            gauges |= {
+                "privacy_cohort": (cohort.number, "Number of the cohort that is being trained on."),
+                "privacy_eligible_units": (cohort.eligible_count, "Its training units."),
+                "privacy_waiting_units": (cohort.waiting_count, "Those of the next cohort."),
+            }
     return {name: (value, text) for name, (value, text) in gauges.items() if value is not None}
 
 

@@ -11,6 +11,8 @@ from parallax_walk.config.model import TrainingSettings
 # because it repeats them so often that the model would recite them.
 FULL_STEP_NOTE_COUNT = 256
 MIN_NOTE_COUNT = 8
+# Fewer new training patients wait for more, because their steps would be mostly noise.
+MIN_COHORT_SIZE = 100
 # Steps below this scale are reported as a warning.
 WEAK_STEP_SCALE = 0.3
 _SLOW_VISIT_SUFFIX = ".slow-visit.json"
@@ -57,8 +59,36 @@ class Contribution(msgspec.Struct, frozen=True):
         return f"{text}; {cause}" if self.is_limited_by_speed else text
 
 
+class CohortStatus(msgspec.Struct, frozen=True):
+    """A site's training units by eligibility. See docs/privacy.md#new-patients."""
+
+    number: int
+    eligible_count: int
+    waiting_count: int
+    retired_count: int
+    # Whether the notes directory is known to have every patient who was ever sampled.
+    is_complete: bool
+
+    def describe_units(self) -> str:
+        text = f"cohort {self.number} has {self.eligible_count:,} eligible training units"
+        if self.retired_count:
+            text += f"; {self.retired_count:,} are retired, as they may be of an earlier cohort"
+        if not self.is_complete:
+            return (
+                f"{text}; new patients get no budget of their own, because the notes may lack "
+                "earlier patients after a restore, a replacement or a declaration: import every "
+                "export again that they may lack, and run `parallax site confirm-patients`"
+            )
+        if self.waiting_count:
+            text += (
+                f"; {self.waiting_count:,} new patients wait for a budget of their own, which "
+                f"starts when this one is spent and they are at least {MIN_COHORT_SIZE}"
+            )
+        return text
+
+
 class BudgetStatus(msgspec.Struct, frozen=True):
-    """A site's lifetime spending under the current limit. An `error` makes it a lower bound."""
+    """The spending on the current cohort, under the current limit. `error` voids it."""
 
     spent_share: float | None
     held_out_spent_share: float | None
@@ -69,6 +99,7 @@ class BudgetStatus(msgspec.Struct, frozen=True):
     # The part of `spent_share` that other enrolments spent on the same notes, and their files.
     other_spent_share: float = 0.0
     other_budget_files: tuple[str, ...] = ()
+    cohort: CohortStatus | None = None
 
     def describe_spending(self) -> str:
         if self.error or self.epsilon is None:
@@ -86,7 +117,7 @@ class BudgetStatus(msgspec.Struct, frozen=True):
         if self.other_spent_share:
             names = ", ".join(self.other_budget_files)
             text += f"; other uses of these notes account for {self.other_spent_share:.1%}: {names}"
-        return text
+        return f"{text}; {self.cohort.describe_units()}" if self.cohort else text
 
 
 def describe_plain_visit(settings: TrainingSettings, note_count: int) -> Contribution:

@@ -69,7 +69,8 @@ function describeBudget({ privacy_budget: budget, training_idle_reason: idleReas
   if (limit === null) return ["Privacy off", idleReason];
   if (!budget || budget.error) return [budget ? "Unknown" : "-", idleReason];
   const relation = budget.epsilon > budget.epsilon_limit ? "is a loose bound under the current limit of" : "of";
-  const detail = `epsilon ${budget.epsilon.toFixed(2)} ${relation} ${budget.epsilon_limit}`;
+  const cohort = budget.cohort ? `; ${budget.cohort.eligible_count} units eligible, ${budget.cohort.waiting_count} waiting` : "";
+  const detail = `epsilon ${budget.epsilon.toFixed(2)} ${relation} ${budget.epsilon_limit}${cohort}`;
   return [`${(100 * budget.spent_share).toFixed(1)}% spent`, idleReason ? `${detail}; ${idleReason}` : detail];
 }
 
