@@ -26,6 +26,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from benchmarks.handoff.checkpoint_meter import CheckpointMeter
 from parallax_walk.adapter.update import BLOCK_LENGTH, Update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import WalkSettings
@@ -35,6 +36,7 @@ from parallax_walk.overlay.router import Envelope
 from parallax_walk.testbed.scenario import load_scenario
 from parallax_walk.testbed.simulator import host, links, simulation, trainer
 from parallax_walk.testbed.simulator.schedule import Schedule
+from parallax_walk.training.defaults import create_default_training
 
 # The fields of a message that hold encoded weights or diffs.
 SCALED_FIELDS = {"data", "diff"}
@@ -48,6 +50,7 @@ SCALED_CONSTANTS = {
 CHANGED_COUNTS = {0: 0, 16: 573_000, 84: 1_310_000}
 # In grid steps.
 DELTA_DEVIATION, INITIAL_DEVIATION = 0.9, 30
+NOISE_TOLERANCE = 0.02
 GRAY_DISK_SLOWDOWN, GRAY_LINK_SLOWDOWN = 300, 50
 START_TIMEOUT_S, COPY_INTERVAL_S = 60.0, 0.5
 _ENVELOPE_DECODER = msgspec.msgpack.Decoder(Envelope)
@@ -199,6 +202,11 @@ def create_world(scenario, depth, arguments):
     )
     settings = {"publish_interval_s": scenario.publish_interval_s, **dict(arguments.walk)}
     schedule = Schedule(arguments.seed, scenario, WalkSettings(**settings), (), parameter_count)
+    # `auto` gets the depths of a new consortium.
+    defaults = create_default_training(is_private=True, noise_tolerance=NOISE_TOLERANCE)
+    training = replace(defaults, lookahead_depth=depth, grid_ratio=schedule.training.grid_ratio)
+    if depth == "auto":
+        Schedule.training = replace(training, privacy=schedule.privacy)
     world = simulation.Simulation(replace(schedule, lookahead_depth=depth))
     world.checker = IgnoredCalls()
     world.checker.check_batch = lambda *arguments: arguments[-1]
@@ -262,11 +270,12 @@ def measure_run(arguments, run):
     if arguments.trace:
         world.listeners.append(partial(print_event, arguments.trace.split(",")))
     start_sites(world)
-    meter = Meter(world, arguments.scale)
+    meter, checkpoint_meter = Meter(world, arguments.scale), CheckpointMeter(world, arguments.scale)
     world.loop.run_until(lambda: world.event_counts["visit_started"], START_TIMEOUT_S)
     world.loop.run_for(warmup_s)
     for index in range(arguments.windows):
         meter.reset_counts()
+        checkpoint_meter.reset_counts()
         if index == 1 and arguments.fault:
             inject_fault(world, arguments.fault)
         world.loop.run_for(duration_s)
@@ -274,6 +283,8 @@ def measure_run(arguments, run):
             f"depth {depth}, visits of {visit_s:g} s, {duration_s:g} s after "
             f"{warmup_s + index * duration_s:g} s (wall time {time.monotonic() - started_at:.0f} s)"
             "\n" + meter.describe_counts(duration_s, arguments.rows),
+            checkpoint_meter.describe_counts(),
+            sep="\n",
             flush=True,
         )
 
