@@ -25,6 +25,8 @@ MAX_TAIL_LINK_SHARE = 0.6
 # The time from a record's creation until an acceptor has encoded its weights.
 CHECKPOINT_DELAY_S = 0.25
 TURNAROUND_MARGIN = 1.5
+# Time for a trainer to sample and tokenize notes, draw noise and warm up.
+PREPARATION_LEAD_S = 3.0
 # An acceptor whose path is this many times slower than another's sends checkpoints last.
 SLOW_SOURCE_RATIO = 4
 # A site outside its cohort's tree costs two more links, and an older base a sixth more on each.
@@ -60,15 +62,36 @@ def plan_timing(context: Context, schedule: Schedule) -> Timing:
 def _get_max_distance(schedule: Schedule, site: int, size: int) -> int:
     """Return a limit that keeps a slow site near its neighbors, whose tree it can share."""
     # A site that would start right after its turn waits for the rest of its cohort.
-    distance, record = len(schedule.view.trainable) - size, schedule.record
-    # The token may be slower than the depth allows, which gives every site more time. The running
-    # estimate of its interval is too high after a wait, and the mean is after a pause.
+    distance = len(schedule.view.trainable) - size
+    # The token may be slower than the depth allows, which gives every site more time.
+    if (interval_s := measure_interval_s(schedule.record)) > 0:
+        needed_s = TURNAROUND_MARGIN * get_slowdown(schedule.walk, site) * schedule.turnaround_s
+        distance = min(distance, round(needed_s / interval_s) + size // 2)
+    return distance
+
+
+def measure_interval_s(record: Record) -> float:
+    """Return the recent time between updates, or 0 before the first one.
+
+    The running estimate is too high after a wait, and the mean is after a pause.
+    """
     elapsed_ms = record.walk_time_ms - record.published.walk_time_ms
     mean_ms = elapsed_ms / max(1, record.step - record.published.step)
-    if (interval_ms := min(record.typical_interval_ms, mean_ms)) > 0:
-        needed_s = TURNAROUND_MARGIN * get_slowdown(schedule.walk, site) * schedule.turnaround_s
-        distance = min(distance, round(1000 * needed_s / interval_ms) + size // 2)
-    return distance
+    return min(record.typical_interval_ms, mean_ms) / 1000
+
+
+def is_start_near(context: Context, schedule: Schedule, distance: int) -> bool:
+    """Return whether the trainer of this site, whose turn is at `distance`, should get ready.
+
+    Trainers that get ready too early take memory and CPU time from those of the first visits.
+    """
+    timing = plan_timing(context, schedule)
+    start_distance = timing.tail_distance
+    if start_distance is None:
+        start_distance = timing.checkpoint_distance + timing.cohort_size // 2
+    interval_s = max(schedule.interval_s, measure_interval_s(schedule.record))
+    turn_count = distance - start_distance
+    return turn_count <= 1 or 0 < turn_count * interval_s <= PREPARATION_LEAD_S
 
 
 def group_by_base(bases: Mapping[int, list[bytes | None]]) -> dict[bytes | None, list[int]]:
