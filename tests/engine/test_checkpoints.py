@@ -202,3 +202,15 @@ def test_few_sites_with_different_bases_share_an_older_one():
     assert group_by_base(bases) == {b"a": [0, 1, 2]}
     bases = {site: [b"a" if site else b"b", b"version", None] for site in range(9)}
     assert group_by_base(bases) == {b"a": [*range(1, 9)], b"version": [0]}
+
+
+def test_only_sites_near_their_start_prepare_a_trainer(monkeypatch, has_tail):
+    sites = set()
+    monkeypatch.setattr(
+        SimulatedTrainer, "prepare_visit", lambda trainer, *_: sites.add(trainer._host.site)
+    )
+    simulation = RecordedSimulation(monkeypatch, 4, create_scenario(SITE_COUNT, train_ms=4000))
+    assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].step, 60)
+    assert 5 <= len(sites) <= 12
+    simulation.run_updates(4)
+    assert len(sites) <= 20

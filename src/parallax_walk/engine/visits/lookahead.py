@@ -7,6 +7,7 @@ from functools import partial
 import msgspec
 
 from parallax_walk.engine import events
+from parallax_walk.engine.checkpoints.cohorts import is_start_near
 from parallax_walk.engine.checkpoints.start_weights import StartWeights
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.staging import DiffStager
@@ -29,8 +30,6 @@ from parallax_walk.walk.state import get_data_position
 # A result is dropped once the token has stood still for this many visit deadlines, so that a
 # stalled walk does not later release an update from notes that have been amended since.
 LIFETIME_DEADLINE_COUNT = 3
-# Time for a trainer to sample and tokenize notes, draw noise and warm up.
-PREPARATION_LEAD_S = 3.0
 # A finished visit that has missed this many turns is reported once.
 REPORTED_PASS_COUNT = 4
 UNSTAGED_MESSAGE = (
@@ -146,9 +145,8 @@ class Lookahead:
             self.idle_since = math.inf
             return
         now, position = context.get_time(), get_data_position(schedule.walk, context.site)
-        lead_count = distance - schedule.get_start_distance(context.site)
-        if lead_count * schedule.interval_s <= PREPARATION_LEAD_S or lead_count <= 1:
-            self.idle_since = min(self.idle_since, now)
+        self.idle_since = min(self.idle_since, now)
+        if is_start_near(context, schedule, distance):
             context.host.trainer.prepare_visit(manifest, position)
         if (start := self._weights.require(schedule)) is None:
             return
