@@ -19,12 +19,14 @@ from parallax_walk.adapter.update import (
 from parallax_walk.adapter.update_codec import UpdateDecoder, encode_update
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import WorkerError
 from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.training.replay import evaluate_loss, replay_visit
 from parallax_walk.waiting import wait_until
 from parallax_walk.workers import trainer_client, visit_runner
+from tests.admin.consortia import run_command
 from tests.workers.worker_setup import (
     INITIAL_WEIGHTS,
     MODEL,
@@ -230,6 +232,40 @@ def test_idle_trainer_releases_its_forked_worker_and_stays_ready(fork_server, mo
             await fork_server.wait_for_worker_count(0)
             assert trainer.is_ready
             await train_and_replay(trainer, INITIAL_WEIGHTS)
+
+    monkeypatch.setattr(trainer_client, "IDLE_TIMEOUT_S", 0.05)
+    asyncio.run(run())
+
+
+def test_released_trainer_serves_another_node_unless_it_has_read_real_notes(
+    fork_server, monkeypatch, tmp_path
+):
+    (tmp_path / "notes.csv").write_text(
+        "mrn,text\n" + "".join(f"p{index},cough on day {index}\n" for index in range(2000))
+    )
+    run_command("data", "prepare", tmp_path / "notes.csv", "--output", tmp_path / "notes")
+    synthetic_config = fork_server.create_config()
+    real_config = replace(synthetic_config, notes=NotesConfig(directory=str(tmp_path / "notes")))
+
+    async def train_and_release(trainer, has_synthetic_notes):
+        if has_synthetic_notes:
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+        else:
+            await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, TIMEOUT_S)
+        worker = psutil.Process(trainer._runner.connection._process_id)
+        await wait_until(lambda: trainer._runner is None)
+        if has_synthetic_notes:
+            await wait_until(lambda: "parallax-weights" not in str(worker.memory_maps()))
+            await wait_until(lambda: worker.status() == psutil.STATUS_SLEEPING)
+        return worker
+
+    async def run():
+        async with start_trainer(synthetic_config) as first, start_trainer(real_config) as second:
+            await fork_server.wait_for_worker_count(0)
+            worker = await train_and_release(first, True)
+            assert await train_and_release(first, True) == worker
+            assert await train_and_release(second, False) == worker
+            assert await train_and_release(first, True) != worker
 
     monkeypatch.setattr(trainer_client, "IDLE_TIMEOUT_S", 0.05)
     asyncio.run(run())

@@ -15,9 +15,12 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import WorkerError
 from parallax_walk.workers.load_watchdog import wait_for_load_failure
 from parallax_walk.workers.messages import (
+    OTHER_BYTE,
+    TRAINER_BYTE,
     Hello,
     Message,
     Readiness,
+    Release,
     Role,
     Started,
     encode_frame,
@@ -83,6 +86,12 @@ class WorkerConnection:
             self.close()
             on_failure(error)
 
+    def release_worker(self) -> None:
+        """Close the connection to an idle forked trainer, and leave it to its fork server."""
+        self.send(Release())
+        self._process_descriptor = None
+        self.close()
+
     def close(self) -> None:
         """Kill the worker. It holds no state that outlives a request."""
         if self._is_closed:
@@ -132,7 +141,8 @@ class WorkerConnection:
                 connection.setblocking(False)
                 # A Unix socket connects at once, or fails if the server's backlog is full.
                 connection.connect(self._socket_path)
-            socket.send_fds(connection, [b"\0"], [self._memory_descriptor])
+            first_byte = TRAINER_BYTE if self._role == "trainer" else OTHER_BYTE
+            socket.send_fds(connection, [first_byte], [self._memory_descriptor])
             on_error.pop_all()
         reader, self._writer = await asyncio.open_unix_connection(sock=connection)
         self._resources.callback(self._writer.transport.abort)

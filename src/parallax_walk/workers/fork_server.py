@@ -1,18 +1,29 @@
-"""Forks workers from one preloaded model, so that many nodes on a machine share its memory."""
+"""Forks workers from one preloaded model, so that many nodes on a machine share its memory.
+
+A new process spends a third of a small visit on page faults. A trainer that has read only synthetic
+notes therefore returns to the server when its node releases it, and serves the next node.
+"""
 
 import contextlib
 import gc
+import itertools
 import os
-import select
+import selectors
 import signal
 import socket
 import sys
+import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import NoReturn
 
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError, WorkerError
 from parallax_walk.workers.allocator import release_free_memory, zero_in_forks
+from parallax_walk.workers.messages import IDLE_BYTE, TRAINER_BYTE
+
+IDLE_TIMEOUT_S = 5.0
 
 
 def run_fork_server(
@@ -54,21 +65,84 @@ def run_fork_server(
     signal.signal(signal.SIGCHLD, lambda *_: _reap_workers())
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
 
+    def serve_node(connection: socket.socket, is_reused: bool) -> None:
+        serve_connection(connection, preloaded, is_reused)
+
     with _create_listener(socket_path) as listener:
         try:
-            while parent not in select.select([parent, listener.fileno()], [], [])[0]:
-                connection, _ = listener.accept()
-                with connection:
-                    if _fork_worker():
-                        try:
-                            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-                            listener.close()
-                            _discard_output()
-                            serve_connection(connection, preloaded)
-                        finally:
-                            os._exit(0)
+            if connection := _dispatch_connections(listener, parent):
+                listener.close()
+                _run_worker(connection, socket_path, serve_node)
         finally:
             socket_path.unlink(missing_ok=True)
+
+
+def _dispatch_connections(listener: socket.socket, parent: int) -> socket.socket | None:
+    """Return a node's connection in each new child, and None here once `parent` has exited."""
+    # The connections of the released trainers with their deadlines, oldest first.
+    idle_trainers: dict[socket.socket, float] = {}
+    with selectors.PollSelector() as selector, contextlib.ExitStack() as cleanup:
+
+        @cleanup.callback
+        def close_connections() -> None:
+            for item in (*idle_trainers, *(key.fileobj for key in selector.get_map().values())):
+                if isinstance(item, socket.socket) and item is not listener:
+                    item.close()
+
+        selector.register(parent, selectors.EVENT_READ)
+        selector.register(listener, selectors.EVENT_READ)
+        while True:
+            for key, _ in selector.select(IDLE_TIMEOUT_S / 5 if idle_trainers else None):
+                if not isinstance(connection := key.fileobj, socket.socket):
+                    return None
+                if connection is listener:
+                    selector.register(listener.accept()[0], selectors.EVENT_READ)
+                    continue
+                selector.unregister(connection)
+                first_byte = connection.recv(1, socket.MSG_PEEK)
+                if first_byte == IDLE_BYTE:
+                    idle_trainers[connection] = time.monotonic() + IDLE_TIMEOUT_S
+                    continue
+                is_served = first_byte == TRAINER_BYTE and _reuse_trainer(idle_trainers, connection)
+                if first_byte and not is_served and _fork_worker():
+                    return connection
+                connection.close()
+            for trainer, deadline in list(idle_trainers.items()):
+                if deadline < time.monotonic():
+                    del idle_trainers[trainer]
+                    trainer.close()
+
+
+def _reuse_trainer(idle_trainers: dict[socket.socket, float], connection: socket.socket) -> bool:
+    """Pass `connection` to the newest of `idle_trainers` that still runs, or return False."""
+    while idle_trainers:
+        with idle_trainers.popitem()[0] as trainer, contextlib.suppress(OSError):
+            trainer.recv(1)
+            socket.send_fds(trainer, [TRAINER_BYTE], [connection.fileno()])
+            return True
+    return False
+
+
+def _run_worker(
+    connection: socket.socket, socket_path: Path, serve_node: Callable[[socket.socket, bool], None]
+) -> NoReturn:
+    """Serve nodes until one ends this process, or the server passes on no further connection."""
+    try:
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        _discard_output()
+        for index in itertools.count():
+            with connection:
+                serve_node(connection, index > 0)
+            # This unmaps the node's shared memory, and ends the trainer's threads.
+            gc.collect()
+            with socket.socket(socket.AF_UNIX) as server:
+                server.connect(str(socket_path))
+                server.sendall(IDLE_BYTE)
+                if not (descriptors := socket.recv_fds(server, 1, 1)[1]):
+                    break
+            connection = socket.socket(fileno=descriptors[0])
+    finally:
+        os._exit(0)
 
 
 def _check_socket_path(path: Path) -> None:

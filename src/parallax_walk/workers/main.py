@@ -30,8 +30,10 @@ _PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15
 _MAX_FREE_BYTES = 1 << 30
 
 
-def serve_connection(connection: socket.socket, preloaded: AdapterModel | None) -> None:
-    """Serve one node until it closes `connection`, which raises SystemExit."""
+def serve_connection(
+    connection: socket.socket, preloaded: AdapterModel | None, is_reused: bool = False
+) -> None:
+    """Serve one node. Raise SystemExit at its end, or return if this process may serve another."""
     _configure_process()
     _, descriptors, _, _ = socket.recv_fds(connection, 1, 1)
     channel = WorkerChannel(connection)
@@ -44,16 +46,20 @@ def serve_connection(connection: socket.socket, preloaded: AdapterModel | None) 
     try:
         ctypes.CDLL(None).prctl(_PR_SET_NAME, hello.role.encode())
         if preloaded is not None:
-            os.nice(_FORKED_NICENESS[hello.role])
+            os.nice(0 if is_reused else _FORKED_NICENESS[hello.role])
         elif hello.role == "inference":
             os.nice(_INFERENCE_NICENESS)
         model = _get_model(hello, preloaded)
         verify_model(model, hello.role)
         buffer = WeightBuffer(descriptors[0], hello.model.parameter_count)
+        os.close(descriptors[0])
         worker_type = TrainerWorker if hello.role == "trainer" else InferenceWorker
         worker = worker_type(channel, buffer, model, hello)
         channel.send(Readiness(None))
         worker.serve_requests()
+        # The memory of this process may still hold the site's notes.
+        if hello.notes.synthetic is None:
+            raise SystemExit
     except Exception as error:
         channel.send(Readiness(describe_exception(error)))
         # The node needs this process to exist until it has read the error.

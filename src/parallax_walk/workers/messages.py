@@ -23,6 +23,9 @@ from parallax_walk.training.depth_control import Origin
 from parallax_walk.workers.weight_buffer import SharedUpdate, SharedWeights
 
 Role = Literal["trainer", "inference"]
+# The first byte on a connection to a fork server: from a node that needs a trainer, from one that
+# needs another worker, and from a released trainer.
+TRAINER_BYTE, OTHER_BYTE, IDLE_BYTE = b"t", b"o", b"i"
 
 _FRAME_HEADER = struct.Struct("<I")
 
@@ -144,6 +147,10 @@ class Cancel(Message, frozen=True):
     request_id: int = 0
 
 
+class Release(Message, frozen=True):
+    """The last message to a forked trainer, which may then serve another node."""
+
+
 class Failed(Message, frozen=True):
     error: str
     request_id: int = 0
@@ -178,6 +185,7 @@ _decoder = msgspec.msgpack.Decoder(
     | ScoredLocally
     | Ping
     | Cancel
+    | Release
     | Failed
 )
 

@@ -38,7 +38,7 @@ MAX_RESTART_DELAY_S = 60.0
 NOTE_RETRY_S = 60.0
 # A forked worker is released this long after the last prepare or train call.
 PREPARED_TIMEOUT_S = 15.0
-IDLE_TIMEOUT_S = 3.0
+IDLE_TIMEOUT_S = 1.0
 # `prepare` is called once per handoff, so its timeout is extended by this many padded visits.
 PREPARED_TIMEOUT_VISIT_COUNT = 5
 
@@ -221,7 +221,7 @@ class TrainerClient:
         elif isinstance(message, Rounded):
             runner.report_deltas(message)
         elif runner.visit is not None and runner.visit.is_sent:
-            runner.visit = None
+            runner.visit, runner.has_succeeded = None, isinstance(message, Trained)
             if isinstance(message, Trained):
                 self._handle_result(runner, message)
             elif isinstance(message, Failed):
@@ -316,8 +316,10 @@ class TrainerClient:
             return
         if runner.visit is not None or runner.is_memory_busy:
             self._schedule_release(IDLE_TIMEOUT_S)
-        else:
-            self._drop_worker("the trainer was released")
+            return
+        if runner.has_succeeded and self._prepared is None:
+            runner.connection.release_worker()
+        self._drop_worker("the trainer was released")
 
     def _drop_worker(self, reason: str) -> None:
         if self._runner is not None:

@@ -38,6 +38,7 @@ from parallax_walk.workers.messages import (
     Load,
     Message,
     Prepare,
+    Release,
     Rounded,
     Train,
     Trained,
@@ -67,6 +68,7 @@ class TrainerWorker:
         self._private_trainer: PrivateTrainer | None = None
 
     def serve_requests(self) -> None:
+        """Return after `Release`."""
         while True:
             # A preparation runs only while no other message is waiting.
             message = self._channel.receive(None if self._requested is None else 0.0)
@@ -75,6 +77,8 @@ class TrainerWorker:
                 with self._notes.hold_snapshot():
                     self._handle_train(message)
                 release_cached_memory(self._model.device)
+            elif isinstance(message, Release):
+                return
             elif isinstance(message, Load):
                 self._load_weights(message.weights)
             elif isinstance(message, Prepare):

@@ -42,6 +42,8 @@ class VisitRunner:
         self.is_memory_busy = False
         # From `Train` until `Finished`, even if the visit is cancelled.
         self.is_worker_busy = False
+        # Whether the last visit that was sent had a result.
+        self.has_succeeded = False
         self.connection = connection
         self._preloaded: Weights | None = None
 
@@ -107,6 +109,7 @@ class VisitRunner:
             self._send_load(shared)
             return
         visit.is_sent = self.is_worker_busy = True
+        self.has_succeeded = False
         logger.info("training_started", extra={"fields": {"data_position": visit.data_position}})
         self.connection.send(
             Train(
