@@ -26,6 +26,7 @@ class PauseCause(StrEnum):
     ORDERED = "ordered"
     DAMAGED_VERSIONS = "damaged_versions"
     AWAITS_IMPORT = "awaits_import"
+    AWAITS_RUN = "awaits_run"
     NO_TRAINER = "no_trainer"
     SKIPPED_VISITS = "skipped_visits"
     UNKNOWN = "unknown"
@@ -102,6 +103,7 @@ class VersionStatus(msgspec.Struct, frozen=True):
     distance: float | None = None
     # None unless the authority retains it. The reason can be empty.
     retention_reason: str | None = None
+    run: int | None = 1
 
 
 class HeldVersionStatus(msgspec.Struct, frozen=True):
@@ -191,3 +193,6 @@ class NodeStatus(msgspec.Struct, frozen=True):
     max_protocol_level: int = 1
     # Set if this release lacks the ordered level.
     release_error: str | None = None
+    # The number of the newest record's run, or None until this site has its manifest.
+    run: int | None = 1
+    base_model: str | None = None

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from parallax_walk.config.loading import load_node_config
 from parallax_walk.node.asyncio_host import AsyncioHost
+from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.workers import trainer_client
 from tests.admin.consortia import create_consortium
 
@@ -22,7 +23,7 @@ def test_next_worker_gets_the_added_hashes(tmp_path, monkeypatch):
         AsyncioHost(config, Mock()),
         trainer_client.TrainerClient(config, manifest.model, Mock()),
     )
-    host.trainer, host.worker_clients = Mock(), [client]
+    host.trainer = WorkerTrainer(client, Mock(), Mock(), manifest, Mock(), Mock())
     model = replace(manifest.model, file_hashes={"shard.bin": "00"})
     host.apply_manifest(replace(manifest, model=model))
     client._start_worker()

@@ -63,7 +63,12 @@ def check_manifest(
         warnings += check_training(changed.training, changed.model)
     if current is None:
         return warnings
-    if changed.training.sequence_length > current.training.sequence_length:
+    if changed.run != current.run:
+        warnings.append(
+            f"run {len(changed.runs)} ends the training of the current adapter; sites keep its "
+            "best version, and others only if you `retain` them"
+        )
+    elif changed.training.sequence_length > current.training.sequence_length:
         _check_context_length(changed, model_directory)
     if (changed.sites, changed.links) != (current.sites, current.links):
         report = check_topology(changed.sites, changed.links)

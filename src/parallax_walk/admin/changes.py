@@ -22,7 +22,7 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.recovery_histories import list_kept_positions, set_histories
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry
-from parallax_walk.protocol.versions import Version
+from parallax_walk.protocol.versions import RunStart, Version
 from parallax_walk.training.deadline import compute_default_deadline_s
 from parallax_walk.training.defaults import change_privacy_mode, create_default_training
 
@@ -147,8 +147,10 @@ def set_settings(manifest: Manifest, assignments: Sequence[str]) -> Manifest:
 
 def order_rollback(manifest: Manifest, version: Version | None) -> Manifest:
     """The order carries the serial of the next signature. None withdraws the current order."""
-    rollback = None if version is None else Rollback(manifest.serial + 1, version)
-    return replace(manifest, rollback=rollback)
+    if version is None:
+        return replace(manifest, rollback=None)
+    version = replace(version, run=RunStart(manifest.run.run_id))
+    return replace(manifest, rollback=Rollback(manifest.serial + 1, version))
 
 
 def apply_assignments(settings: Settings, assignments: Sequence[str]) -> Settings:

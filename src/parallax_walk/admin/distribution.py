@@ -174,10 +174,16 @@ def check_rollback_target(
     if order is None or order == current.rollback or order.is_import:
         return
     target = order.version
-    if not any(
-        (version.step, version.weights_hash) == (target.step, target.weights_hash.hex())
-        for version in versions
-    ):
+    if target.weights_hash == manifest.run.weights_hash:
+        return
+    key = target.step, target.weights_hash.hex()
+    listed = next((item for item in versions if (item.step, item.weights_hash) == key), None)
+    if listed is not None and listed.run != (number := len(manifest.runs)):
+        raise ConfigurationError(
+            f"step {target.step} belongs to run {listed.run}, and a rollback stays within run "
+            f"{number}; sign `rollback --cancel`, or export the version for `rollback --adapter`"
+        )
+    if listed is None:
         raise ConfigurationError(
             f"manifest {manifest.serial} orders a rollback to step {target.step} with weights "
             f"{target.weights_hash.hex()[:12]}, which this node does not store. If the sites "

@@ -14,6 +14,7 @@ from parallax_walk.admin.membership_merge import (
     merge_links,
     merge_sites,
 )
+from parallax_walk.admin.runs import merge_runs
 from parallax_walk.admin.versions import merge_version_orders
 from parallax_walk.config.manifest import Manifest, RecoveryHistory, Rollback
 from parallax_walk.config.manifest_certificates import has_other_ca, merge_certificates
@@ -70,6 +71,11 @@ def sign_reconciliation(
             warnings += _describe_order(kept, merged, is_unpushed=new_serial is not None)
             if incoming.rollback != (base and base.rollback):
                 warnings += _describe_order(incoming, merged)
+            if kept.runs.keys() != incoming.runs.keys():
+                warnings.append(
+                    f"the copies have different runs; the walk goes on with run "
+                    f"{len(merged.runs)}, on {merged.model.name}, and its training settings"
+                )
             if merged.conflicting_recoveries:
                 warnings.append(
                     "each copy signed its own recovery, so the walk stays stopped after the push; "
@@ -229,8 +235,8 @@ def _describe_moved_sites(merged: Manifest, parent: Manifest) -> Iterator[str]:
 def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = None) -> Manifest:
     """Return `kept` with the changes of `incoming` that no later manifest may undo.
 
-    Those are revocations, removals, keys, added sites, pinned files and recoveries. Settings stay
-    as in `kept`. `base` is the newest manifest from which both descend.
+    Those are revocations, removals, keys, added sites, runs, pinned files and recoveries. Settings
+    stay as in `kept`. `base` is the newest manifest from which both descend.
     """
     sites = merge_sites(kept, incoming, base)
     links = merge_links(kept, incoming, sites)
@@ -241,9 +247,10 @@ def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = 
         generation = max(generation, kept.started_generation + 1, incoming.started_generation + 1)
     merged = replace(
         revoke_certificates(
-            kept, incoming.revoked_certificate_serials, incoming.revoked_public_keys
+            merge_runs(kept, incoming),
+            incoming.revoked_certificate_serials,
+            incoming.revoked_public_keys,
         ),
-        model=kept.model.merge_pins(incoming.model).merge_pins(kept.model),
         sites=sites,
         links=links,
         generation=generation,

@@ -33,7 +33,12 @@ from parallax_walk.status import PauseCause, RecoveryPlan
 from parallax_walk.waiting import poll_condition
 
 # The walk has its token in these pauses, so a recovery would not end them.
-OPERATOR_PAUSE_CAUSES = PauseCause.AWAITS_IMPORT, PauseCause.DAMAGED_VERSIONS, PauseCause.ORDERED
+OPERATOR_PAUSE_CAUSES = (
+    PauseCause.AWAITS_IMPORT,
+    PauseCause.AWAITS_RUN,
+    PauseCause.DAMAGED_VERSIONS,
+    PauseCause.ORDERED,
+)
 IDLE_CAUSES = (*OPERATOR_PAUSE_CAUSES, PauseCause.NO_TRAINER)
 # Nothing commits in these pauses, so a higher slot was learned from another site's disk.
 STOPPED_CAUSES = (

@@ -14,7 +14,7 @@ from parallax_walk.config.governance import (
 )
 from parallax_walk.config.manifest import Manifest, Rollback
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.protocol.versions import Version
+from parallax_walk.protocol.versions import RunStart, Version
 from parallax_walk.serving.model_card import read_unverified_card
 
 
@@ -27,8 +27,8 @@ def order_import(manifest: Manifest, adapter_directory: Path, serial: int) -> Ma
                 check_not_withdrawn(manifest, item.weights_hash)
     weights = read_peft_adapter(adapter_directory, manifest.model)
     check_not_withdrawn(manifest, weights.weights_hash)
-    order = Rollback(serial, Version(0, weights.weights_hash, 0), is_import=True)
-    return replace(manifest, rollback=order)
+    version = Version(0, weights.weights_hash, 0, run=RunStart(manifest.run.run_id))
+    return replace(manifest, rollback=Rollback(serial, version, is_import=True))
 
 
 def retain_version(manifest: Manifest, order: VersionOrder) -> Manifest:
@@ -53,7 +53,8 @@ def release_version(manifest: Manifest, step: int) -> Manifest:
 
 def withdraw_version(manifest: Manifest, order: VersionOrder) -> Manifest:
     """A withdrawal also ends any retention of its weights."""
-    if order.step == 0 or order.weights_hash == manifest.genesis.weights_hash:
+    hashes = [item.run.weights_hash for item in manifest.runs.values()]
+    if order.step == 0 or order.weights_hash in (manifest.genesis.weights_hash, *hashes):
         raise ConfigurationError(f"step {order.step} is the base model, which cannot be withdrawn")
     orders = _add_order(manifest.withdrawn_versions, order)
     if len(orders) > MAX_WITHDRAWN_COUNT:

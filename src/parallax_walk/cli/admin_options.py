@@ -1,7 +1,7 @@
 """The options and the output of the operators' commands."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
@@ -36,6 +36,24 @@ AuthorityOption = Annotated[
 ]
 ModelDirectoryOption = Annotated[
     Path | None, typer.Option(help="A copy of the base model.", show_default="its name")
+]
+ModelOption = Annotated[
+    str,
+    typer.Option("--model", help="A Hugging Face name, a directory, or parallax-tiny for a trial."),
+]
+RankOption = Annotated[int | None, typer.Option(min=1, help="LoRA rank.", show_default="8")]
+AlphaOption = Annotated[float | None, typer.Option(help="LoRA alpha.", show_default="2 rank")]
+TargetModulesOption = Annotated[
+    list[str] | None,
+    typer.Option("--target-module", help="Repeatable.", show_default="the text layers"),
+]
+DtypeOption = Annotated[
+    Literal["float32", "bfloat16", "nf4"] | None,
+    typer.Option(help="The base model's type.", show_default="float32"),
+]
+RevisionOption = Annotated[str | None, typer.Option(help="The model's revision.")]
+AssignmentsOption = Annotated[
+    list[str] | None, typer.Option("--set", help="TABLE.NAME=VALUE, as for `set`.")
 ]
 ValidityOption = Annotated[
     int, typer.Option("--days", min=1, max=3650, help="Validity of the certificates, in days.")

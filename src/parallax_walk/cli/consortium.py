@@ -3,7 +3,7 @@
 import os
 from datetime import timedelta
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 from msgspec.structs import replace
@@ -13,7 +13,14 @@ from parallax_walk.cli import consortium_changes as changes
 from parallax_walk.cli import consortium_versions as versions
 from parallax_walk.cli.admin_options import (
     DEFAULT_AUTHORITY_DIRECTORY,
+    AlphaOption,
+    AssignmentsOption,
     AuthorityOption,
+    DtypeOption,
+    ModelOption,
+    RankOption,
+    RevisionOption,
+    TargetModulesOption,
     ValidityOption,
     open_authority,
     print_result,
@@ -28,6 +35,7 @@ from parallax_walk.cli.api_options import (
 from parallax_walk.cli.calibrate import calibrate_training
 from parallax_walk.cli.reconcile import reconcile_manifests
 from parallax_walk.cli.recover import sign_recovery
+from parallax_walk.cli.start_run import start_run
 from parallax_walk.cli.upgrade import order_upgrade
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.status import PauseCause
@@ -73,32 +81,19 @@ def initialize_consortium(
     request_directory: Annotated[
         Path, typer.Option("--requests", help="The directory with each site's .csr file.")
     ],
-    model_name: Annotated[
-        str,
-        typer.Option(
-            "--model", help="A Hugging Face name, a directory, or parallax-tiny for a trial."
-        ),
-    ],
+    model_name: ModelOption,
     name: Annotated[str, typer.Option(help="The consortium's name.")] = "consortium",
     link_file: LinkFileOption = None,
-    rank: Annotated[int | None, typer.Option(min=1, help="LoRA rank.", show_default="8")] = None,
-    alpha: Annotated[float | None, typer.Option(help="LoRA alpha.", show_default="2 rank")] = None,
-    target_modules: Annotated[
-        list[str] | None,
-        typer.Option("--target-module", help="Repeatable.", show_default="the text layers"),
-    ] = None,
-    dtype: Annotated[
-        Literal["float32", "bfloat16", "nf4"] | None,
-        typer.Option(help="The base model's type.", show_default="float32"),
-    ] = None,
-    revision: Annotated[str | None, typer.Option(help="The model's revision.")] = None,
+    rank: RankOption = None,
+    alpha: AlphaOption = None,
+    target_modules: TargetModulesOption = None,
+    dtype: DtypeOption = None,
+    revision: RevisionOption = None,
     adapter_directory: Annotated[
         Path | None,
         typer.Option("--adapter", help="Start from this adapter; see `parallax import`."),
     ] = None,
-    assignments: Annotated[
-        list[str] | None, typer.Option("--set", help="TABLE.NAME=VALUE, as for `set`.")
-    ] = None,
+    assignments: AssignmentsOption = None,
     validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
     as_json: JsonOption = False,
@@ -194,6 +189,7 @@ def show_manifest(
         "generation": manifest.generation,
         "protocol_level": manifest.protocol_level,
         "genesis_hash": manifest.genesis.hash.hex(),
+        "run": len(manifest.runs),
         "model": manifest.model.name,
         "revision": manifest.model.revision,
         "dtype": manifest.model.dtype,
@@ -309,6 +305,7 @@ consortium_app.command("link")(changes.set_link)
 consortium_app.command("unlink")(changes.remove_link)
 consortium_app.command("set")(changes.set_settings)
 consortium_app.command("calibrate")(calibrate_training)
+consortium_app.command("start-run")(start_run)
 consortium_app.command("pause")(changes.pause_walk)
 consortium_app.command("resume")(changes.resume_walk)
 consortium_app.command("pin-model")(changes.pin_model_files)

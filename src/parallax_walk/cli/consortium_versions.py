@@ -67,7 +67,10 @@ def order_rollback(
     version = None
     if step is not None:
         manifest = authority.load_manifest()
-        version = Version(step, _find_hash(manifest, step, weights_hash, urls, api_key, ca_file), 0)
+        # Step 0 stands for the base model of the current run.
+        target = b"" if step else manifest.run.weights_hash
+        target = target or _find_hash(manifest, step, weights_hash, urls, api_key, ca_file)
+        version = Version(step, target, 0)
         check_not_withdrawn(manifest, version.weights_hash)
     sign_change(authority, changes.order_rollback(authority.load_manifest(), version), as_json)
 

@@ -103,7 +103,10 @@ def query_model(
         options.print_json(answer)
         return
     options.print_text(answer.text)
-    typer.echo(f"[step {answer.step}, weights {answer.weights_hash[:12]}, {answer.url}]", err=True)
+    typer.echo(
+        f"[run {answer.run}, step {answer.step}, weights {answer.weights_hash[:12]}, {answer.url}]",
+        err=True,
+    )
     if schema_path and answer.finish_reason == "length":
         raise ConfigurationError("the JSON is incomplete; raise --max-tokens, or bound the schema")
 

@@ -65,6 +65,7 @@ def format_status(status: NodeStatus) -> str:
         "site": f"{status.site_id}, {'caught up' if status.is_caught_up else 'catching up'}",
         "walk": "running" if status.pause_reason is None else f"paused: {status.pause_reason}",
         "required sites": format_required_sites(status),
+        "run": status.base_model and f"{status.run}, on {status.base_model}",
         "step": f"{status.step} (published: {status.published_step})",
         "lookahead": format_lookahead(status),
         "pace": status.pacing_notice,

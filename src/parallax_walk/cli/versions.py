@@ -16,7 +16,7 @@ def list_versions(
     if as_json:
         options.print_json(versions)
         return
-    rows = [("step", "weights", "held-out loss", "accuracy", "evidence", "")]
+    rows = [("step", "run", "weights", "held-out loss", "accuracy", "evidence", "")]
     for version in versions:
         loss = "-" if version.held_out_loss is None else f"{version.held_out_loss:.4f}"
         if version.loss_error:
@@ -27,8 +27,9 @@ def list_versions(
             names.append(f"retained ({reason})" if reason else "retained")
         labels = ", ".join(names)
         evidence = _describe_evidence(version)
+        run = str(version.run) if versions[-1].run != 1 else ""
         rows.append(
-            (str(version.step), version.weights_hash[:12], loss, accuracy, evidence, labels)
+            (str(version.step), run, version.weights_hash[:12], loss, accuracy, evidence, labels)
         )
     columns = [column for column in zip(*rows, strict=True) if any(column[1:])]
     cells = [[cell.ljust(max(map(len, column))) for cell in column] for column in columns[1:]]

@@ -7,8 +7,9 @@ import msgspec
 from parallax_walk.config.evaluation import EvaluationSettings
 from parallax_walk.config.governance import VersionOrder
 from parallax_walk.config.model import ModelSpec, TrainingSettings
+from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry, Position, Record
-from parallax_walk.protocol.versions import Version
+from parallax_walk.protocol.versions import RunStart, Version
 
 MANIFEST_FORMAT_VERSION = 1
 
@@ -77,6 +78,24 @@ class Rollback(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return "an import" if self.is_import else f"a rollback to step {self.version.step}"
 
 
+class Run(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The training of one adapter, ordered in manifest `serial`. The default is the first run.
+
+    Records name it by `run_id`, which is random, because two copies of the authority can each start
+    a second run. Its initial weights follow from that, the model and `training`.
+    """
+
+    run_id: int = 0
+    serial: int = 0
+    weights_hash: bytes = b""
+    training: TrainingSettings | None = None
+
+
+class RunModel(NamedTuple):
+    run: Run
+    model: ModelSpec
+
+
 class ManifestIdentifier(NamedTuple):
     serial: int
     digest: bytes
@@ -136,12 +155,42 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # In DER: the CA's successors, oldest first, and the sites' renewed certificates.
     ca_certificates: tuple[bytes, ...] = ()
     certificates: tuple[bytes, ...] = ()
+    # The run that `model` and `training` describe, and those before it, oldest first.
+    run: Run = Run()
+    earlier_runs: tuple[RunModel, ...] = ()
     # The hash of the signed text, set by decoding. It is empty within that text.
     digest: bytes = b""
 
     @property
     def identifier(self) -> ManifestIdentifier:
         return ManifestIdentifier(self.serial, self.digest)
+
+    @property
+    def runs(self) -> dict[int, RunModel]:
+        """All runs by id, oldest first."""
+        items = *self.earlier_runs, RunModel(self.run, self.model)
+        return {item.run.run_id: item for item in items}
+
+    @property
+    def max_parameter_count(self) -> int:
+        return max(item.model.parameter_count for item in self.runs.values())
+
+    def get_run_number(self, start: RunStart) -> int | None:
+        """Count from 1. Return None for a run that a later manifest has ordered."""
+        return next((n for n, key in enumerate(self.runs, 1) if key == start.run_id), None)
+
+    def get_run(self, start: RunStart) -> RunModel:
+        if (item := self.runs.get(start.run_id)) is None:
+            raise ConfigurationError(
+                f"these weights belong to a run that manifest {self.serial} does not list; "
+                "push the newest manifest to this site"
+            )
+        return item
+
+    def create_initial_version(self, start: RunStart, step_offset: int = 0) -> Version:
+        weights_hash = self.get_run(start).run.weights_hash or self.genesis.weights_hash
+        step = step_offset + start.update_offset
+        return Version(step, weights_hash, 0, step_offset=step_offset, run=start)
 
     def is_privacy_unweakened(self, site_id: str) -> bool:
         """Return whether no manifest since the addition of `site_id` can have been stricter."""

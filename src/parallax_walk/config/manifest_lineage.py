@@ -51,14 +51,19 @@ def check_successor(old: Manifest, new: Manifest) -> None:
     """Raise ConfigurationError unless `new` may replace `old`. Serials may be skipped."""
     if new.genesis != old.genesis:
         raise ConfigurationError("the manifest has another genesis record")
-    if new.model != old.model.merge_pins(new.model):
-        raise ConfigurationError("the manifest changes the model, which is fixed at genesis")
     if has_diverged(old, new):
         raise ConfigurationError(describe_conflict(old, new))
     if new.serial <= old.serial:
         raise ConfigurationError(
             f"manifest serial {new.serial} is not above the current serial {old.serial}"
         )
+    for number, (run, model) in enumerate(old.runs.values(), 1):
+        kept = new.runs.get(run.run_id)
+        if kept is None or kept.model != model.merge_pins(kept.model):
+            raise ConfigurationError(
+                f"the manifest changes the model of run {number}; another model needs "
+                "`parallax consortium start-run`"
+            )
     if new.generation < old.generation:
         raise ConfigurationError(
             f"manifest generation {new.generation} is below the current generation {old.generation}"

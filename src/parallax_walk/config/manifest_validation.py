@@ -22,6 +22,10 @@ def validate_manifest(manifest: Manifest) -> None:
     validate_links(manifest.sites, manifest.links)
     _validate_walk_settings(manifest.walk, len(manifest.sites))
     validate_evaluation_texts(manifest.evaluation_texts)
+    if manifest.training.privacy.run_id != manifest.run.run_id:
+        raise ConfigurationError(
+            "training.privacy.run_id is set only by `parallax consortium start-run`"
+        )
     owners: dict[bytes, str] = {}
     for site in manifest.sites:
         if is_retired_index(site):

@@ -41,8 +41,13 @@ class _ShardIndex(msgspec.Struct):
 
 
 def find_model_directory(spec: ModelSpec, model_directory: str | None) -> Path:
-    """Return the site's own copy or the cached one. Download the model only if neither exists."""
+    """Return the site's own copy or the cached one. Download the model only if neither exists.
+
+    `model_directory` holds the files, or a subdirectory of them for each run's model.
+    """
     directory = Path(model_directory or spec.name).expanduser()
+    if model_directory is not None and os.path.isdir(named := directory / Path(spec.name).name):
+        return named
     # A hub name is a relative path, which cannot be looked up in an unsearchable directory.
     if os.path.isdir(directory):
         return directory

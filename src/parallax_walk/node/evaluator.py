@@ -48,8 +48,8 @@ class WorkerEvaluator:
         self._client = client
         self._scheduler = scheduler
         self._task: asyncio.Task[None] | None = None
-        # The samples of the last reference, by its hash. None stands for the base model.
-        self._reference_samples: dict[bytes | None, list[str]] = {}
+        # The samples of the last reference, by its hash or by its base model.
+        self._reference_samples: dict[bytes | str, list[str]] = {}
         self._prompt = ""
         self._charged_report: ChargedReport | None = None
         self._has_reply_timeout = False
@@ -183,7 +183,7 @@ class WorkerEvaluator:
     async def _draw_reference_samples(
         self, task: EvaluationTask, weights: Weights | None
     ) -> list[str]:
-        key = weights.weights_hash if weights else None
+        key = weights.weights_hash if weights else repr(self._client.model)
         if key not in self._reference_samples:
             samples = await self._draw_samples(weights or Weights(task.version.values * 0))
             self._reference_samples = {key: samples}

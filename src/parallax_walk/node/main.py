@@ -35,6 +35,7 @@ from parallax_walk.threads import RetryingExecutor
 from parallax_walk.training.privacy.budget import add_budget_copies, open_budget
 from parallax_walk.waiting import wait_until
 from parallax_walk.workers.allocator import configure_allocator, release_memory_when_idle
+from parallax_walk.workers.inference_client import InferenceClient
 from parallax_walk.workers.trainer_client import TrainerClient
 
 # Time for the announcement of a stop to reach a holder that is about to choose this site.
@@ -110,7 +111,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         _follow_protocol_level(site, host)
         api = ApiServer(config, SiteBackend(site, host, config))
         host.evaluator = WorkerEvaluator(api.inference, host.clock, consent, backup)
-        host.worker_clients += [trainer_client, api.inference]
+        _follow_run(site, api.inference)
         site.start()
         stack.enter_context(update_last_run_copies(config, manifest.genesis.hash))
         EnrolmentBackup(consent, site, partial(store_enrolment, config)).start()
@@ -135,6 +136,17 @@ def _follow_protocol_level(site: SiteEngine, host: AsyncioHost) -> None:
 
     host.links.protocol_level = site.context.witnessed.protocol_level
     site.replica.add_witness_listener(update_links)
+
+
+def _follow_run(site: SiteEngine, inference: InferenceClient) -> None:
+    """The trainer loads a run's model once it is ordered, and this worker once it has started."""
+
+    def update_model(_: object) -> None:
+        if run := site.context.manifest.runs.get(site.context.witnessed.run.run_id):
+            inference.update_model(run.model)
+
+    site.manifests.add_listener(update_model)
+    site.replica.add_witness_listener(update_model)
 
 
 def _get_pushed_serial(site: SiteEngine) -> int:

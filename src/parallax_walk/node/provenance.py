@@ -56,6 +56,7 @@ class Provenance:
 
     def create_model_card(self, version: Version, site_id: str) -> ModelCard:
         manifest = self._get_manifest()
+        model = manifest.get_run(version.run).model
         origin = self._origins.get(_get_key(version)) or self._create_origin(version)
         positions = origin.data_positions if version.step else []
         return ModelCard(
@@ -66,8 +67,8 @@ class Provenance:
             weights_hash=version.weights_hash.hex(),
             date=datetime.fromtimestamp(int(origin.unix_time), UTC),
             exported_by=site_id,
-            base_model=manifest.model.name,
-            base_model_revision=manifest.model.revision,
+            base_model=model.name,
+            base_model_revision=model.revision,
             privacy=describe_privacy(manifest),
             update_count=version.update_count,
             training_steps_by_site={
@@ -76,6 +77,7 @@ class Provenance:
                 if count
             },
             counted_through_step=origin.counted_through_step if version.step else 0,
+            run=manifest.get_run_number(version.run),
         )
 
     def _record_origins(self, records: list[Record]) -> None:

@@ -22,6 +22,17 @@ class Estimate(NamedTuple):
     error: float
 
 
+class RunStart(NamedTuple):
+    """The run to which weights belong."""
+
+    run_id: int = 0
+    # The updates of all earlier runs, with the step that started this one.
+    update_offset: int = 0
+
+
+FIRST_RUN = RunStart()
+
+
 class Version(Extensible, frozen=True):
     """The weights at `step`, selected for publication at `walk_time_ms`.
 
@@ -48,13 +59,23 @@ class Version(Extensible, frozen=True):
     full_change: Estimate | None = None
     # What the newest lossy recovery before this version added to the number of updates.
     step_offset: int = 0
+    run: RunStart = FIRST_RUN
+
+    @property
+    def total_update_count(self) -> int:
+        return get_update_count(self.step, self.step_offset)
 
     @property
     def update_count(self) -> int:
-        return get_update_count(self.step, self.step_offset)
+        """The updates since the start of the run, which its schedules follow."""
+        return self.total_update_count - self.run.update_offset
 
     def get_identity(self) -> Hashable:
         return Version, self.step, self.weights_hash
+
+    def count_encoded_fields(self) -> int:
+        """Records name several versions each, and those of a first run need not name it."""
+        return self.__struct_fields__.index("run") + (self.run != FIRST_RUN)
 
 
 class HoldCause(StrEnum):
@@ -112,7 +133,7 @@ class FormerBest(Extensible, frozen=True):
 class Review(Extensible, frozen=True):
     """The results of all evaluations so far."""
 
-    # Step 0, once its loss is known.
+    # Step 0, once its loss is known. In any run, that step stands for the run's base model.
     initial: Version | None = None
     # What a staged version is compared with: the last version since a rollback that was clearly
     # better than the baseline before it. None means step 0.
@@ -255,6 +276,12 @@ def record_rollback(
     former_bests = tuple(item for item in review.former_bests if item.version.step <= target_step)
     review = forget_damage(forget_measurements(set_baseline(review, baseline)))
     return replace(review, rollback_step=step, former_bests=former_bests)
+
+
+def start_review(previous: Review, step: int) -> Review:
+    """Return the review of a run that starts at `step`. Sites keep the previous run's best."""
+    best = previous.best if previous.best and previous.best.step else previous.rolled_back_best
+    return Review(rollback_step=step, rolled_back_best=best)
 
 
 def _may_be_better(restored: Version | None, best: Version) -> bool:

@@ -4,6 +4,7 @@ Neighbors merge their lists, so a site that was down or has lost its disk learns
 version, and fetches the ones that it lacks.
 """
 
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -19,6 +20,7 @@ from parallax_walk.engine.versions.governance import get_retention_reason, is_wi
 from parallax_walk.engine.versions.read_leases import ReadLeases
 from parallax_walk.engine.versions.retention import select_retained_versions
 from parallax_walk.engine.versions.review import has_unpooled_report, is_verdict_pending
+from parallax_walk.engine.versions.runs import derive_run_weights
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.initial import InitialWeights
 from parallax_walk.engine.weights.sources import get_acceptor_sites
@@ -27,7 +29,7 @@ from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 from parallax_walk.protocol.forks import is_same_history
 from parallax_walk.protocol.records import Kind, Record
-from parallax_walk.protocol.versions import Version
+from parallax_walk.protocol.versions import RunStart, Version
 from parallax_walk.storage.layout import VERSIONS_KEY, decode_versions
 
 UPDATE_INTERVAL_S = 2.0
@@ -82,8 +84,9 @@ class Archive:
 
     def list_published(self) -> list[Version]:
         """Return the published versions that this site can serve, oldest first."""
+        manifest, runs = self._context.manifest, self._context.manifest.runs
         stored = [item for item in self.versions if self._weights.has_snapshot(item.weights_hash)]
-        return [item for item in stored if not is_withdrawn(self._context.manifest, item)]
+        return [v for v in stored if v.run.run_id in runs and not is_withdrawn(manifest, v)]
 
     def is_downloading(self) -> bool:
         return bool(self._downloads)
@@ -179,7 +182,13 @@ class Archive:
         if rollback is not None and rollback.serial > anchor.rollback_serial:
             versions.append(rollback.version)
         references = filter(None, [anchor.review.baseline, anchor.review.verified])
-        return [*versions, *references, *reversed(self.versions)]
+        return [*versions, *references, *self._list_initial_versions(), *reversed(self.versions)]
+
+    def _list_initial_versions(self) -> list[Version]:
+        """Return those of the walk's run and of the ordered one, unless that is the first."""
+        manifest = self._context.manifest
+        run_ids = {self._replica.anchor.run.run_id, manifest.run.run_id} & manifest.runs.keys()
+        return [manifest.create_initial_version(RunStart(key)) for key in sorted(run_ids) if key]
 
     def _list_neighbor_versions(self) -> list[Version]:
         return [
@@ -205,8 +214,14 @@ class Archive:
             and (version in (anchor.published, anchor.staged) or self.is_available(version))
         ]
         self.broadcast.set_message(VersionList(self._listed_anchor, self.versions, stored_hashes))
-        if anchor.step and not self.is_available(self._context.manifest.genesis.published):
-            self._recreate_initial_weights()
+        manifest = self._context.manifest
+        is_lost = anchor.step and not self.is_available(manifest.genesis.published)
+        if is_lost and self._neighbor_lists and self._initial.is_derivable:
+            self._derive_weights(self._initial.derive_weights)
+        for version in self._list_initial_versions():
+            if not weights.has_version(version.weights_hash):
+                run = manifest.get_run(version.run)
+                self._derive_weights(partial(derive_run_weights, self._context, manifest, run))
 
     def _merge_versions(self, versions: list[Version]) -> None:
         anchor, manifest = self._replica.anchor, self._context.manifest
@@ -222,6 +237,8 @@ class Archive:
         if manifest.rollback is not None:
             pinned_steps.add(manifest.rollback.version.step)
         pinned_steps.update((0, anchor.published.step))
+        initial = (v for v in by_step.values() if v.run == anchor.run and not v.update_count)
+        pinned_steps.update(item.step for item in initial)
         # A withdrawn version stays only while a verdict or a recovery can need its weights.
         candidates = [
             item
@@ -296,15 +313,15 @@ class Archive:
         acceptors = get_acceptor_sites(self._replica.committed) if is_seed else []
         return [self._list_neighbor_sources(version), acceptors]
 
-    def _recreate_initial_weights(self) -> None:
+    def _derive_weights(self, derive: Callable[[], Weights]) -> None:
         def store_weights(result: Weights | ParallaxError) -> None:
             self._is_deriving = False
             if isinstance(result, Weights):
                 self.store_weights(result)
 
-        if self._neighbor_lists and self._initial.is_derivable and not self._is_deriving:
+        if not self._is_deriving:
             self._is_deriving = True
-            self._context.host.run_compute(self._initial.derive_weights, store_weights)
+            self._context.host.run_compute(derive, store_weights)
 
     def _get_scrub_interval_s(self) -> float:
         return max(MIN_SCRUB_INTERVAL_S, self._context.snapshot_size / SCRUB_BYTES_PER_S)

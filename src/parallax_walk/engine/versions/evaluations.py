@@ -128,6 +128,7 @@ class Evaluations:
     def poll(self) -> None:
         context, anchor, current = self._context, self._replica.anchor, self._current
         is_pending = is_verdict_pending(anchor) and self._replica.is_caught_up
+        is_pending = is_pending and anchor.run.run_id in context.manifest.runs
         key = self._create_key(anchor) if is_pending else None
         if current is not None and key != _get_key(current):
             if current.is_running:

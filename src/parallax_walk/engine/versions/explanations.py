@@ -80,7 +80,8 @@ def explain_damage_pause(manifest: Manifest, record: Record) -> str:
     subject = "the last version was" if count == 1 else f"{count} versions in a row were"
     # After a rollback the baseline is the newer one.
     versions = [review.baseline, review.best or review.rolled_back_best]
-    candidates = [item for item in versions if item and not is_withdrawn(manifest, item)]
+    of_run = [item for item in versions if item and item.run == record.run]
+    candidates = [item for item in of_run if not is_withdrawn(manifest, item)]
     candidates.append(manifest.genesis.published)
     held, target = review.held[-1], max(candidates, key=lambda item: item.step)
     return (

@@ -24,21 +24,30 @@ from parallax_walk.engine.versions.explanations import (
 )
 from parallax_walk.engine.versions.governance import replace_excluded_best
 from parallax_walk.engine.versions.review import (
+    count_updates_at,
     get_current_hold,
     get_review,
     has_unpooled_report,
     is_damage_lasting,
     is_evidence_missing,
+    is_run_pending,
     is_same_source,
     is_verdict_pending,
     is_walk_paused,
 )
+from parallax_walk.engine.versions.runs import RunStarter
 from parallax_walk.engine.versions.status import describe_versions
 from parallax_walk.engine.versions.verdict import judge_version
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.records import Record
-from parallax_walk.protocol.steps import get_update_count
-from parallax_walk.protocol.versions import AbstentionCause, Review, Version, record_rollback
+from parallax_walk.protocol.versions import (
+    AbstentionCause,
+    Review,
+    RunStart,
+    Version,
+    record_rollback,
+    start_review,
+)
 from parallax_walk.status import VersionStatus
 
 SPREAD_BASE_S = 0.5
@@ -86,6 +95,7 @@ class Publisher:
         self._started_at = context.get_time()
         self.archive = Archive(context, replica, weights, neighbors, retained_count)
         self.evaluations = Evaluations(context, replica, weights, neighbors)
+        self.runs = RunStarter(context)
         self._announced = get_version_fields(replica.anchor)
         # When this site learned that the staged version is committed, which starts its spread.
         self._staged_at = float("-inf")
@@ -108,7 +118,7 @@ class Publisher:
         """An excluded version is not `best` even before a record names its replacement."""
         anchor = self._replica.anchor
         review = self._replace_best(anchor, get_version_fields(anchor)).review
-        return describe_versions(self._context.manifest, review, self.list_published())
+        return describe_versions(self._context.manifest, review, self.list_published(), anchor.run)
 
     def get_notice(self) -> str | None:
         manifest, anchor = self._context.manifest, self._replica.anchor
@@ -124,14 +134,25 @@ class Publisher:
 
         An order for a version that is gone does not stop the walk. An import waits for its upload.
         """
-        rollback = self._context.manifest.rollback
-        if rollback is None or rollback.serial <= parent.rollback_serial:
+        if is_run_pending(self._context.manifest, parent):
+            fields = self._advance_versions(parent, parent.create_version(parent.walk_time_ms))
+            is_finished = fields.staged == parent.staged and not is_verdict_pending(parent)
+            order = self.runs.get_due_order(parent, is_finished)
+        elif (order := self._context.manifest.rollback) is None or not (
+            order.serial > parent.rollback_serial and self._is_within_run(order, parent.run)
+        ):
             return None
-        if not self._replica.may_publish(parent):
+        if order is None or not self._replica.may_publish(parent):
             return None
-        return (
-            rollback if rollback.is_import or self.archive.is_available(rollback.version) else None
-        )
+        return order if order.is_import or self.archive.is_available(order.version) else None
+
+    def _is_within_run(self, order: Rollback, run: RunStart) -> bool:
+        """Weights of another run must never meet this run's base model."""
+        if order.version.run.run_id != run.run_id:
+            return False
+        target = order.version.weights_hash
+        run_ids = {v.run.run_id for v in self.archive.list_known() if v.weights_hash == target}
+        return order.is_import or not self._context.manifest.earlier_runs or run.run_id in run_ids
 
     def is_walk_idle(self, parent: Record) -> bool:
         """Return whether no visit may follow `parent`. The holder then keeps the token."""
@@ -188,7 +209,7 @@ class Publisher:
             return fields._replace(review=_reopen_verdict(review))
         else:
             is_idle = is_walk_paused(manifest, parent) or not trainable_count
-            due_count = get_update_count(review.next_measurement_step, parent.step_offset)
+            due_count = count_updates_at(parent.published, review.next_measurement_step)
             if is_idle and current.update_count * IDLE_STEP_FACTOR >= due_count:
                 review = replace(review, next_measurement_step=0)
             share = HELD_INTERVAL_SHARE if review.consecutive_held_count else 1
@@ -206,14 +227,22 @@ class Publisher:
             return VersionFields(current, parent.published, replace(review, retry_count=0))
         return fields
 
-    def choose_rollback_versions(self, parent: Record, current: Version) -> VersionFields:
+    def choose_order_versions(
+        self, parent: Record, current: Version, order: Rollback
+    ) -> VersionFields:
         """Later versions are compared with the restored one, not with those that it replaces."""
-        review = replace(get_review(self._context.manifest, parent), retry_count=0)
-        if current.weights_hash == self._context.manifest.genesis.weights_hash:
-            source = review.initial or self._context.manifest.genesis.published
+        manifest = self._context.manifest
+        if (run_id := order.version.run.run_id) != parent.run.run_id:
+            initial = replace(current, run=RunStart(run_id, current.total_update_count))
+            return VersionFields(initial, initial, start_review(parent.review, current.step))
+        review = replace(get_review(manifest, parent), retry_count=0)
+        if current.weights_hash == manifest.create_initial_version(parent.run).weights_hash:
+            source = review.initial or manifest.genesis.published
         else:
             # A version that was never evaluated, imported or from 0.2.0, is evaluated first.
-            versions = (item for item in self.archive.list_known() if item.loss_source)
+            versions = (
+                v for v in self.archive.list_known() if v.loss_source and v.run.run_id == run_id
+            )
             known = next((v for v in versions if v.weights_hash == current.weights_hash), None)
             if known is None:
                 review = replace(record_rollback(review, current.step, None), best=None)
@@ -222,8 +251,10 @@ class Publisher:
         published = replace(
             source,
             step=current.step,
+            weights_hash=current.weights_hash,
             walk_time_ms=current.walk_time_ms,
             step_offset=current.step_offset,
+            run=current.run,
         )
         review = record_rollback(
             review, current.step, published if source.step else None, source.step
@@ -235,6 +266,7 @@ class Publisher:
         self.evaluations.broadcast.send_to_new_neighbor(neighbor)
 
     def poll(self) -> None:
+        self.runs.poll(self._replica.anchor)
         self.archive.poll()
         self.evaluations.poll()
 
@@ -256,6 +288,9 @@ class Publisher:
             previous, self._announced = self._announced, get_version_fields(record)
             if previous == self._announced:
                 continue
+            if record.run != previous.published.run:
+                number = context.manifest.get_run_number(record.run)
+                context.log_event(events.RunStarted(run=number, step=record.step))
             if record.staged != previous.staged:
                 self._staged_at = context.get_time()
             review, is_author = record.review, record.author == context.site

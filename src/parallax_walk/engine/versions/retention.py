@@ -18,7 +18,7 @@ def select_retained_versions(
     """
     ordered = sorted(versions, key=lambda item: item.step)
     steps = [item.step for item in ordered]
-    shift = (max(item.update_count for item in ordered) // MAX_CHECKPOINT_COUNT).bit_length()
-    checkpoints = {item.update_count >> shift: item.step for item in reversed(ordered)}
+    shift = (max(item.total_update_count for item in ordered) // MAX_CHECKPOINT_COUNT).bit_length()
+    checkpoints = {item.total_update_count >> shift: item.step for item in reversed(ordered)}
     retained = {*checkpoints.values(), *steps[-max(1, newest_count) :], *pinned_steps}
     return [item for item in ordered if item.step in retained]

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import (
     FormerBest,
     HeldVersion,
@@ -140,7 +141,18 @@ def is_damage_lasting(manifest: Manifest, record: Record) -> bool:
 
 def is_walk_paused(manifest: Manifest, record: Record) -> bool:
     """Return whether no visit may follow `record`."""
-    return manifest.walk.paused or is_damage_lasting(manifest, record)
+    is_other_run = record.run.run_id != manifest.run.run_id
+    return manifest.walk.paused or is_other_run or is_damage_lasting(manifest, record)
+
+
+def is_run_pending(manifest: Manifest, record: Record) -> bool:
+    """Return whether `manifest` orders a run after that of `record`."""
+    return record.run.run_id != manifest.run.run_id and record.run.run_id in manifest.runs
+
+
+def count_updates_at(version: Version, step: int) -> int:
+    """Return the `update_count` at `step`, in the run and the numbering of `version`."""
+    return get_update_count(step, version.step_offset) - version.run.update_offset
 
 
 def count_members(manifest: Manifest) -> int:

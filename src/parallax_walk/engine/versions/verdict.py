@@ -28,13 +28,13 @@ from parallax_walk.engine.versions.planning import (
 from parallax_walk.engine.versions.references import select_reference
 from parallax_walk.engine.versions.review import (
     count_members,
+    count_updates_at,
     get_review,
     get_unranked_best,
     is_private_source,
 )
 from parallax_walk.evaluation.types import MIN_CHANGE_RADIUS
 from parallax_walk.protocol.records import Record
-from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import (
     Abstention,
     AbstentionCause,
@@ -250,7 +250,7 @@ def _hold_damaged_version(
     is_overdue = (
         decline > limit
         and manifest.training.privacy.enabled
-        and get_update_count(held.step, published.step_offset) >= 2 * published.update_count
+        and count_updates_at(published, held.step) >= 2 * published.update_count
     )
     if is_severe and review.consecutive_held_count < MAX_UNPACED_COUNT:
         # An early pause saves more budget than the pacing would.
