@@ -202,6 +202,7 @@ class FakeInference:
     """Yields the step of its weights, and then the prompt. Some prompts select a failure."""
 
     def __init__(self, config, model):
+        self.model = model
         self.requests = []
         self.running_count = 0
 

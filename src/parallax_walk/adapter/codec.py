@@ -53,10 +53,10 @@ _blob_decoder = msgspec.msgpack.Decoder(_Blob)
 
 
 def encode_weights(target: Weights, base: Weights | None) -> bytes:
-    """Return `target` as a diff from `base`, or in full if `base` is None."""
+    """Return `target` as a diff from `base`, or in full if that is None or of another size."""
     count, dtype, grid_step = target.parameter_count, target.dtype, target.grid_step
-    if base is not None:
-        check_base_size(base.parameter_count, count)
+    if base is not None and base.parameter_count != count:
+        base = None
     chunks = []
     for start in range(0, count, CHUNK_LENGTH):
         difference = target.get_range(start, CHUNK_LENGTH).astype(dtype, copy=False)

@@ -194,6 +194,11 @@ class UpdateDecoder:
             self._checksum = _decode_value(frame, bytes)
 
 
+def read_parameter_count(stream: bytes) -> int:
+    """Return the size of the weights that an encoded update applies to."""
+    return _decode_value(next(_split_frames(memoryview(stream)[1:])), _Header).parameter_count
+
+
 def decode_deltas(stream: bytes, max_delta_count: int) -> Update | None:
     """Return the update in a verified diff, up to the segment that reaches `max_delta_count`.
 

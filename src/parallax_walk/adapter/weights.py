@@ -108,7 +108,7 @@ class Weights:
     def name_linearly(self, base: "Weights | None" = None) -> "Weights":
         """Return these weights under their linear hash. Only pages unlike `base`'s are read."""
         count, result = self.parameter_count, copy.copy(self)
-        if base is not None and base._page_sums is not None:
+        if base is not None and base._page_sums is not None and base.parameter_count == count:
             sums = base._page_sums.copy()
             indices = np.flatnonzero(self.page_digests != base.page_digests)
         else:

@@ -74,7 +74,7 @@ class ModelProbes(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ModelSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The base model and the LoRA adapter on it. Only hashes and probes change after genesis.
+    """The base model and the LoRA adapter on it. Only hashes and probes change within a run.
 
     `name` is a Hugging Face name or a directory, unless `tiny` is set. The flat weight array is
     the concatenation of `tensors`, each in row-major order.

@@ -33,6 +33,10 @@ class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # releases. A new consortium gets 30. See journal/budget-pacing.md.
     paced_days: float | None = None
     full_speed_steps: int = 75_000
+    # Equal to `Manifest.run.run_id`.
+    run_id: int = 0
+    # The share that the run may spend of the budget that a site had left at its start.
+    budget_share: float = 1.0
 
     def __post_init__(self) -> None:
         ranges = {
@@ -47,6 +51,7 @@ class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             "target_step_s": (0.001, 86_400),
             "paced_days": (0.0001, 3650),
             "full_speed_steps": (0, 10**12),
+            "budget_share": (0.001, 1),
         }
         for name, (minimum, maximum) in ranges.items():
             value = getattr(self, name)

@@ -58,6 +58,12 @@ class ProtocolLevelActivated(Event, frozen=True):
     protocol_level: int
 
 
+class RunStarted(Event, frozen=True):
+    # None if this site has yet to receive the manifest that orders it.
+    run: int | None
+    step: int
+
+
 class ManifestConflictDetected(AlarmEvent, frozen=True):
     cause: str
 

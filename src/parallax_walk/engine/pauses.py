@@ -16,7 +16,7 @@ from parallax_walk.engine.shortfalls import (
 )
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, explain_damage_pause
-from parallax_walk.engine.versions.review import get_review, is_damage_lasting
+from parallax_walk.engine.versions.review import get_review, is_damage_lasting, is_run_pending
 from parallax_walk.protocol.candidate import get_blocking_count
 from parallax_walk.protocol.forks import is_root
 from parallax_walk.protocol.records import Kind
@@ -158,6 +158,8 @@ def _find_idle_cause(site: SiteEngine) -> Pause | None:
     rollback = site.publisher.get_pending_rollback(anchor)
     if rollback is not None and not site.publisher.archive.is_available(rollback.version):
         return Pause(PauseCause.AWAITS_IMPORT, IMPORT_PAUSE_REASON)
+    if is_run_pending(context.manifest, anchor):
+        return Pause(PauseCause.AWAITS_RUN, site.publisher.runs.describe_wait())
     if rollback is None and is_damage_lasting(context.manifest, anchor):
         return Pause(PauseCause.DAMAGED_VERSIONS, explain_damage_pause(context.manifest, anchor))
     if settings.paused:

@@ -22,6 +22,7 @@ def get_node_status(
     route = schedule.walk.route
     exclusion = context.visit_backoff.describe_fault() or schedule.describe_exclusion(context.site)
     faulty_sites = {key for key, item in context.topology.advertisements.items() if item.is_faulty}
+    run = context.manifest.runs.get(anchor.run.run_id)
     return NodeStatus(
         site_id=context.get_site_id(context.site),
         store_id=context.host.disk.store.store_id,
@@ -70,6 +71,8 @@ def get_node_status(
         ordered_protocol_level=context.manifest.protocol_level,
         max_protocol_level=context.upgrades.supported_levels.highest,
         release_error=context.upgrades.describe_outdated_release(),
+        run=context.manifest.get_run_number(anchor.run),
+        base_model=run.model.name if run else None,
     )
 
 

@@ -26,8 +26,6 @@ from parallax_walk.storage.state_directory import DATABASE_NAME, StateDirectory
 from parallax_walk.storage.store import Store
 from parallax_walk.threads import RetryingExecutor
 from parallax_walk.training.privacy.budget import PrivacyBudget
-from parallax_walk.workers.inference_client import InferenceClient
-from parallax_walk.workers.trainer_client import TrainerClient
 
 logger = logging.getLogger(__name__)
 
@@ -95,7 +93,6 @@ class AsyncioHost:
         self.clock = Scheduler()
         self.disk = ThreadedDisk(store, self.clock)
         self.signer = Ed25519Signer(config)
-        self.worker_clients: list[TrainerClient | InferenceClient] = []
         self._compute_executor = RetryingExecutor(COMPUTE_THREAD_COUNT, "compute")
 
     def close(self) -> None:
@@ -116,7 +113,5 @@ class AsyncioHost:
         logger.log(LOG_LEVELS[event.severity], event.name, extra={"fields": event.get_fields()})
 
     def apply_manifest(self, manifest: Manifest) -> None:
-        for client in self.worker_clients:
-            client.update_model(manifest.model)
         self.trainer.apply_manifest(manifest)
         self.clock.call_later(0, lambda: self.links.update_manifest(manifest))

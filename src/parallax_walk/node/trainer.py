@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from parallax_walk.adapter.update import ChangedPages, Update
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.consent import Consent
@@ -96,6 +97,7 @@ class WorkerTrainer:
         self._backup = backup
         self._private_visit: PrivateVisit | None = None
         self._visit_count = 0
+        self._preloaded_model: ModelSpec | None = None
         # Whether the last visit failed because a budget file was unusable.
         self._has_storage_failure = False
 
@@ -113,6 +115,7 @@ class WorkerTrainer:
 
     def apply_manifest(self, manifest: Manifest) -> None:
         self._manifest = manifest
+        self._client.update_model(manifest.model)
         self._client.update_settings(manifest.training)
         self._scheduler.call_later(0, self._backup.request_exchange)
 
@@ -153,10 +156,15 @@ class WorkerTrainer:
             self._client.prepare(manifest.training, data_position, manifest.walk.visit_deadline_s)
 
     def preload_weights(self, weights: Weights) -> None:
-        self._client.preload_weights(weights)
+        # The worker has the newest run's model, while the token may still be in another run.
+        is_fitting = weights.parameter_count == self._client.model.parameter_count
+        self._preloaded_model = self._client.model if is_fitting else None
+        if is_fitting:
+            self._client.preload_weights(weights)
 
     def preload_pages(self, changed: ChangedPages) -> None:
-        self._client.preload_pages(changed)
+        if self._preloaded_model is self._client.model:
+            self._client.preload_pages(changed)
 
     def start_visit(
         self,

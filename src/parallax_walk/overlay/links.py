@@ -181,7 +181,7 @@ class LinkLayer:
         self._credentials.set_manifest(manifest)
         specs = {spec.site: spec for spec in list_neighbors(self._config, manifest, self._site)}
         self._neighbor_indexes = {spec.site_id: site for site, spec in specs.items()}
-        adapter_size = 4 * manifest.model.parameter_count
+        adapter_size = 4 * manifest.max_parameter_count
         self._scheduler.bulk_limit = max(MIN_BULK_LIMIT, adapter_size * 3 // 2)
         self._scheduler.uplink.set_rate(manifest.sites[self._site].uplink_mbit_s, time.monotonic())
         previous = self._neighbors

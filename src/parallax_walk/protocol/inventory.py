@@ -8,7 +8,7 @@ import msgspec
 
 from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Record
 from parallax_walk.protocol.steps import STEPS_PER_SECOND, get_update_count
-from parallax_walk.protocol.versions import Version
+from parallax_walk.protocol.versions import FIRST_RUN, RunStart, Version
 
 
 class Provenance(IntEnum):
@@ -57,9 +57,10 @@ class WeightLabel(NamedTuple):
     # The file was in a directory into which a backup of an earlier generation was restored.
     is_leftover: bool = False
     step_offset: int = 0
+    run: RunStart = FIRST_RUN
 
     @property
-    def update_count(self) -> int:
+    def total_update_count(self) -> int:
         return get_update_count(self.step, self.step_offset)
 
 
@@ -78,7 +79,9 @@ def create_label(item: Record | Version, committed: Record | None = None) -> Wei
     origin = None
     if committed is not None:
         origin = _create_origin(committed, committed.child_term, committed.child_ballot, item.step)
-    return WeightLabel(item.weights_hash, item.step, origin=origin, step_offset=item.step_offset)
+    return WeightLabel(
+        item.weights_hash, item.step, origin=origin, step_offset=item.step_offset, run=item.run
+    )
 
 
 def create_excluded_label(weights_hash: bytes) -> WeightLabel:
@@ -93,7 +96,7 @@ def list_record_labels(record: Record) -> list[WeightLabel]:
     if record.recovery is not None:
         items += record.recovery.versions
         step, offset = record.recovery.source_step, record.recovery.source_step_offset
-        items.append(Version(step, record.weights_hash, 0, step_offset=offset))
+        items.append(Version(step, record.weights_hash, 0, step_offset=offset, run=record.run))
     return [create_label(item, record) for item in items]
 
 
@@ -109,6 +112,7 @@ def list_proposal_labels(anchor: Record, records: Collection[Record]) -> list[We
             Provenance.PROPOSED,
             _create_origin(item, term, ballots.get(item.election_id, INITIAL_BALLOT), item.step),
             step_offset=item.step_offset,
+            run=item.run,
         )
         for item in records
     ]
@@ -143,7 +147,7 @@ def _combine_labels(old: WeightLabel, new: WeightLabel) -> WeightLabel:
     if Provenance.UNKNOWN in (old.provenance, new.provenance):
         return max(old, new, key=lambda label: (label.provenance, label.step))
     if old.step != new.step:
-        is_renumbered = new.update_count == old.update_count
+        is_renumbered = new.total_update_count == old.total_update_count
         return new if (new.step < old.step) == is_renumbered else old
     origin = old.origin or new.origin
     if old.origin and new.origin and new.origin.has_same_step:

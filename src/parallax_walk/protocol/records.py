@@ -15,7 +15,7 @@ from blake3 import blake3
 from parallax_walk.protocol import record_format_1
 from parallax_walk.protocol.extensible import Extensible, append_unknown_fields, find_unknown_fields
 from parallax_walk.protocol.steps import get_update_count
-from parallax_walk.protocol.versions import Review, Version
+from parallax_walk.protocol.versions import Review, RunStart, Version
 
 RECORD_FORMAT_VERSION = 2
 # A proposal repeats every uncommitted record, so most received records were decoded before.
@@ -270,15 +270,26 @@ class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):  # typ
         return _encode_record(self.get_fields() | changes, unknown_fields)
 
     def create_version(self, walk_time_ms: int) -> Version:
-        return Version(self.step, self.weights_hash, walk_time_ms, step_offset=self.step_offset)
+        return Version(
+            self.step, self.weights_hash, walk_time_ms, step_offset=self.step_offset, run=self.run
+        )
 
     @property
     def step_offset(self) -> int:
         return self.published.step_offset
 
     @property
-    def update_count(self) -> int:
+    def run(self) -> RunStart:
+        return self.published.run
+
+    @property
+    def total_update_count(self) -> int:
         return get_update_count(self.step, self.step_offset)
+
+    @property
+    def update_count(self) -> int:
+        """The updates since the start of the run, which its schedules follow."""
+        return self.total_update_count - self.run.update_offset
 
     @property
     def position(self) -> Position:

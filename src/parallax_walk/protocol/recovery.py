@@ -34,7 +34,7 @@ from parallax_walk.protocol.reports import (
 from parallax_walk.protocol.state import ReplicaState
 from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.surviving_weights import RecoveryPoint
-from parallax_walk.protocol.versions import Review, Version, record_rollback
+from parallax_walk.protocol.versions import Review, Version, record_rollback, start_review
 
 # The details of a recovery before which no history had to be chosen.
 NO_CHOICES = RecoveryDetails(0, (), None)
@@ -86,6 +86,7 @@ def create_recovery_entry(
     and the newest surviving one of `versions` then get steps from `step_offset` on.
     Unpublished weights are staged. `choices` names the histories that are kept.
     A version with `dropped_target_hash` replaces a newest one that precedes the dropped order.
+    The record belongs to the run of its weights, so `versions` must have a surviving one of it.
     """
     parent, weights = point.parent.record, point.weights
     step, published, review = parent.step, parent.published, parent.review
@@ -95,17 +96,20 @@ def create_recovery_entry(
         versions = [item for item in versions if item.weights_hash in sources]
         labels: dict[bytes, WeightLabel] = {}
         merge_labels(labels, map(create_label, versions))
-        source = max(versions, key=lambda item: (labels[item.weights_hash].step, item.step))
+        of_run = [item for item in versions if item.run == weights.run]
+        source = max(of_run, key=lambda item: (labels[item.weights_hash].step, item.step))
+        if parent.run != weights.run:
+            review = start_review(review, weights.step_offset + weights.run.update_offset)
         is_superseded = source.step < published.step and not _is_beyond_record(source, parent)
-        if parent.rollback_serial and is_superseded and published in versions:
+        if parent.rollback_serial and is_superseded and published in of_run:
             # An earlier recovery published the target of a dropped order in place of `source`.
             source = published
         review = _drop_lost_versions(review, source, sources)
-        if source.update_count > published.update_count:
+        if source.total_update_count > published.total_update_count:
             # The review predates `source`, and its baseline would admit much worse versions.
             review = replace(review, baseline=source, verified=None, baseline_regret=0.0)
             review = replace(review, best=_select_best(review, versions, source.loss_source))
-        targets = [item for item in versions if item.weights_hash == dropped_target_hash]
+        targets = [item for item in of_run if item.weights_hash == dropped_target_hash]
         if targets and source not in targets and not _is_beyond_record(source, parent):
             source = max(targets, key=lambda item: item.step)
             review = record_rollback(review, step_offset, source if source.step else None)
@@ -114,16 +118,20 @@ def create_recovery_entry(
         review = replace(review, next_measurement_step=next_step if is_paced else 0)
         published = replace(
             source,
-            step=step_offset + source.update_count,
+            step=step_offset + source.total_update_count,
             step_offset=step_offset,
             # The walk's time continues from `parent`, and the next publication waits for it.
             walk_time_ms=min(source.walk_time_ms, parent.walk_time_ms),
         )
         versions = [*versions, published]
         is_published = weights.weights_hash == published.weights_hash
-        step = max(step_offset + weights.update_count, published.step + (not is_published))
+        step = max(step_offset + weights.total_update_count, published.step + (not is_published))
     version = Version(
-        step, weights.weights_hash, parent.walk_time_ms, step_offset=published.step_offset
+        step,
+        weights.weights_hash,
+        parent.walk_time_ms,
+        step_offset=published.step_offset,
+        run=published.run,
     )
     lossy_generation = parent.lossy_generation or previous_lossy_generation
     return create_child(
@@ -196,7 +204,7 @@ def is_order_obsolete(point: RecoveryPoint, is_target_kept: bool) -> bool:
 
 def _is_beyond_record(item: Version | WeightLabel, record: Record) -> bool:
     """After a recovery from older backups, `record` has a higher step and fewer updates."""
-    return item.step > record.step or item.update_count > record.update_count
+    return item.step > record.step or item.total_update_count > record.total_update_count
 
 
 def _select_best(review: Review, versions: Sequence[Version], source: str | None) -> Version | None:
@@ -260,7 +268,7 @@ def explain_loss(
     if state.fork is not None:
         return "The ledger has two histories, and the updates of the other one are lost."
     if weights.weights_hash != newest.tail.weights_hash:
-        if weights.update_count >= newest.tail.update_count:
+        if weights.total_update_count >= newest.tail.total_update_count:
             return f"The records after slot {newest.tail.slot} are on no reachable site."
         return f"The weights of step {newest.tail.step} are on no reachable site."
     memberships = list_memberships(newest.anchor, manifest_list)

@@ -82,7 +82,7 @@ def select_recovery_point(
     if weights.is_leftover:
         # The backup has updates that the recovery which preceded these files had lost.
         restored = branches.select_newest([item for item in candidates if not item.is_leftover])
-        if restored.update_count > weights.update_count:
+        if restored.total_update_count > weights.total_update_count:
             weights, unordered = restored, {weights.weights_hash}
     # A superseded update on these weights loses nothing, and its author may have repeated it.
     committed = {

@@ -54,6 +54,7 @@ class Answer:
     weights_hash: str
     finish_reason: str
     url: str
+    run: int = 1
 
 
 class VersionsBody(msgspec.Struct):
@@ -84,6 +85,7 @@ class AnswerBody(msgspec.Struct):
     step: int
     weights_hash: str
     choices: tuple[ChoiceBody]
+    run: int = 1
 
 
 class Client:
@@ -354,7 +356,9 @@ class Client:
             parsed = decode_json(response.data, AnswerBody)
             (choice,) = parsed.choices
             text = choice.message.content if choice.message else choice.text
-            answer = Answer(text, parsed.step, parsed.weights_hash, choice.finish_reason, url)
+            answer = Answer(
+                text, parsed.step, parsed.weights_hash, choice.finish_reason, url, parsed.run
+            )
             return parsed.step, answer
 
         return self._read_version(post_prompt, is_pinned=step is not None)

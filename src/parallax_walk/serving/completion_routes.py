@@ -12,6 +12,7 @@ from aiohttp import web
 
 from parallax_walk.config.api_config import ApiConfig
 from parallax_walk.inference.types import GenerationChunk
+from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.access import PRINCIPAL_KEY
 from parallax_walk.serving.access_files import AccessRecord
 from parallax_walk.serving.access_log import LOGGED_KEY
@@ -61,6 +62,7 @@ class AnswerFormatter:
             "created": int(time.time()),
             "model": format_model_name(version.step),
             "step": version.step,
+            "run": answer.run_number,
             "weights_hash": version.weights_hash.hex(),
         }
 
@@ -148,9 +150,9 @@ class CompletionRoutes:
 
     async def get_model(self, request: web.Request) -> web.Response:
         name = request.match_info["model"]
-        if (pinned_step := parse_model_name(name)) is not None:
-            await self._reader.resolve_version(None, pinned_step)
-        return build_json_response(self._describe_model(name))
+        step = parse_model_name(name)
+        version = None if step is None else await self._reader.resolve_version(None, step)
+        return build_json_response(self._describe_model(name, version))
 
     async def create_completion(self, request: web.Request) -> web.StreamResponse:
         return await self._answer_request(request, is_chat=False)
@@ -158,16 +160,19 @@ class CompletionRoutes:
     async def create_chat_completion(self, request: web.Request) -> web.StreamResponse:
         return await self._answer_request(request, is_chat=True)
 
-    def _describe_model(self, name: str) -> JsonObject:
+    def _describe_model(self, name: str, version: Version | None = None) -> JsonObject:
         manifest = self._backend.get_manifest()
+        version = version or self._backend.get_version() or manifest.genesis.published
+        model = manifest.get_run(version.run).model
         return {
             "id": name,
             "object": "model",
             "created": 0,
             "owned_by": manifest.name,
-            "base_model": manifest.model.name,
-            "base_model_revision": manifest.model.revision,
-            "base_model_dtype": manifest.model.dtype,
+            "run": manifest.get_run_number(version.run),
+            "base_model": model.name,
+            "base_model_revision": model.revision,
+            "base_model_dtype": model.dtype,
             "genesis_hash": manifest.genesis.hash.hex(),
         }
 

@@ -64,7 +64,7 @@ class LocalEvaluationRoutes:
         length = self._backend.get_manifest().training.sequence_length
         try:
             weights = await self._reader.load_weights(version)
-            scores = await self._reader.inference.score_local_notes(
+            scores = await self._reader.get_inference(version).score_local_notes(
                 weights, length, request.note_count
             )
         except ParallaxError as error:

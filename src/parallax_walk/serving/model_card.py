@@ -48,6 +48,8 @@ class ModelCard(msgspec.Struct, frozen=True):
     counted_through_step: int
     # SHA-256 digests by file name.
     files: dict[str, str] = {}
+    # `update_count` is that of this run. `training_steps_by_site` includes the earlier ones.
+    run: int | None = 1
 
 
 class SiteCredentials(NamedTuple):

@@ -9,7 +9,7 @@ from contextlib import ExitStack, aclosing, asynccontextmanager
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.api_config import ApiConfig
 from parallax_walk.engine.versions.governance import list_withdrawn_steps
-from parallax_walk.errors import WorkerError
+from parallax_walk.errors import ReadRefusedError, WorkerError
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.admission import AdmissionControl
@@ -32,6 +32,7 @@ class RunningAnswer:
         self.version = version
         # The monotonic time at which each phase ended, for the `Server-Timing` header.
         self.phase_times: dict[str, float] = {}
+        self.run_number = reader.get_run_number(version)
         self._reader = reader
         self._last_chunks: dict[int, GenerationChunk] = {}
         self._queue: asyncio.Queue[tuple[int, GenerationChunk] | Exception] = asyncio.Queue()
@@ -89,7 +90,8 @@ class RunningAnswer:
         try:
             weights = await self._reader.load_weights(self.version)
             self.phase_times.setdefault("weights", time.monotonic())
-            async with aclosing(self._reader.inference.generate(weights, generation)) as chunks:
+            inference = self._reader.get_inference(self.version)
+            async with aclosing(inference.generate(weights, generation)) as chunks:
                 async for chunk in chunks:
                     self._reader.admission.record_chunk(chunk)
                     now = self._reader.last_token_time = time.monotonic()
@@ -159,6 +161,7 @@ class Reader:
                     self.admission.add_completion(client_id)
                     stack.callback(self.end_completion, client_id)
                 version = await self.resolve_version(request.min_step, request.pinned_step)
+                self.get_inference(version, request.pinned_step is not None)
                 if answer is None or answer.version != version:
                     if answer is not None:
                         answer.cancel_tasks()
@@ -176,6 +179,23 @@ class Reader:
             if answer is not None:
                 self._answers.discard(answer)
                 answer.cancel_tasks()
+
+    def get_run_number(self, version: Version) -> int | None:
+        return self._backend.get_manifest().get_run_number(version.run)
+
+    def get_inference(self, version: Version, is_pinned: bool = False) -> InferenceClient:
+        """Return the client if it has the base model of `version`. Use it before any `await`."""
+        if self._backend.get_manifest().get_run(version.run).model == self.inference.model:
+            return self.inference
+        message = (
+            f"step {version.step} belongs to run {self.get_run_number(version)}, whose base model "
+            "or adapter size this site no longer loads; `parallax export` still has it"
+        )
+        raise (
+            ApiError(409, "earlier_run", message, "model")
+            if is_pinned
+            else ReadRefusedError(message)
+        )
 
     def end_completion(self, client_id: int) -> None:
         self.admission.remove_completion(client_id)

@@ -190,7 +190,8 @@ class VersionRoutes:
             raise StorageError(message) from None
 
     async def _create_archive(self, version: Version) -> Archive:
-        name, model = format_adapter_name(version.step), self._backend.get_manifest().model
+        name = format_adapter_name(version.step)
+        model = self._backend.get_manifest().get_run(version.run).model
         async with asyncio.timeout(ARCHIVE_TIMEOUT_S):
             await self._archive_semaphore.acquire()
         try:

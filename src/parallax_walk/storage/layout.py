@@ -9,7 +9,7 @@ import msgspec
 from parallax_walk.protocol.inventory import Origin, Provenance, WeightLabel
 from parallax_walk.protocol.record_format_1 import wrap_records
 from parallax_walk.protocol.steps import STEPS_PER_SECOND
-from parallax_walk.protocol.versions import Version
+from parallax_walk.protocol.versions import RunStart, Version
 
 T = TypeVar("T")
 
@@ -79,6 +79,7 @@ def get_blob_name(
     if label is not None and label.provenance is not Provenance.UNKNOWN:
         offset_s = label.step_offset // STEPS_PER_SECOND
         fields = (label.step, offset_s, label.provenance, *(label.origin or ()))
+        fields += label.run if label.run.run_id else ()
         parts.insert(1, "-".join(f"{field:d}" for field in fields))
     return ".".join(parts)
 
@@ -100,6 +101,8 @@ def parse_blob_label(name: str) -> WeightLabel | None:
     try:
         weights_hash, text, _ = name.split(".")
         step, offset_s, provenance, *fields = map(int, text.split("-"))
+        has_run = len(fields) % len(Origin._fields) == len(RunStart._fields)
+        fields, run = (fields[:-2], RunStart(*fields[-2:])) if has_run else (fields, RunStart())
         origin = msgspec.convert(fields, Origin, strict=False) if fields else None
         return WeightLabel(
             bytes.fromhex(weights_hash),
@@ -107,6 +110,7 @@ def parse_blob_label(name: str) -> WeightLabel | None:
             Provenance(provenance),
             origin,
             step_offset=offset_s * STEPS_PER_SECOND,
+            run=run,
         )
     except (ValueError, msgspec.ValidationError):
         return None

@@ -68,5 +68,7 @@ def reset_tuning(settings: TrainingSettings, noise_tolerance: float) -> Training
             planned_visit_count=privacy.planned_visit_count,
             paced_days=privacy.paced_days,
             full_speed_steps=privacy.full_speed_steps,
+            run_id=privacy.run_id,
+            budget_share=privacy.budget_share,
         ),
     )

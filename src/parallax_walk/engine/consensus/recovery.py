@@ -263,7 +263,7 @@ class RecoveryPlanner:
             chain = report.acceptor.chain
             if (
                 chain.anchor.position > anchor.position
-                and chain.tail.update_count > anchor.update_count
+                and chain.tail.total_update_count > anchor.total_update_count
                 and is_abandoned(chain.tail, choices)
             ):
                 raise self._create_prefix_error(site, chain.tail)
@@ -290,8 +290,8 @@ class RecoveryPlanner:
         site = max(anchors, key=lambda item: anchors[item].step)
         return (
             f"{len(anchors)} of {len(reports)} answering sites have them, up to step "
-            f"{anchors[site].step} (update {anchors[site].update_count}) at {get_site_id(site)}, "
-            "whose --url keeps them instead."
+            f"{anchors[site].step} (update {anchors[site].total_update_count}) at "
+            f"{get_site_id(site)}, whose --url keeps them instead."
         )
 
     def _finish_request(
@@ -395,6 +395,9 @@ class RecoveryPlanner:
             }
             loss = f"{loss} {self._describe_other_sites(reports, lagging_sites)}"
         versions = list_kept_versions([*listed, parent.published], inventories, weights, previous)
+        if not any(item.run == weights.run and item.weights_hash in sources for item in versions):
+            versions.append(manifest.create_initial_version(weights.run, weights.step_offset))
+            sources.setdefault(versions[-1].weights_hash, context.site)
         order, dropped_serial, order_notice = manifest.rollback, 0, ""
         if loss is not None and order is not None and order.serial > parent.rollback_serial:
             kept_hashes = sources.keys() & {item.weights_hash for item in versions}

@@ -270,7 +270,9 @@ class DiffLog:
         lag_ms = anchor.walk_time_ms - missing[-1].walk_time_ms if missing else 0
         self._pool.is_log_current = record is not None and lag_ms <= MAX_CURRENT_LAG_MS
         if record is not None and not files.is_verified(record.weights_hash):
-            self._weights.require(FETCH_PURPOSE, record.weights_hash, list, ACCEPTOR_PRIORITY)
+            # Weights that are in memory already are not loaded, so only a write verifies the file.
+            if self._weights.require(FETCH_PURPOSE, record.weights_hash, list, ACCEPTOR_PRIORITY):
+                self._weights.store(record.weights_hash)
         elif record is None:
             if now - self._connected_at > RECORD_TIMEOUT_S:
                 self._store_committed_weights()

@@ -128,7 +128,7 @@ class DiffPool:
             return
         if known is None:
             self._waiting.add_diff(diff_hash, diff)
-        count = context.manifest.model.parameter_count
+        count = context.manifest.max_parameter_count
         context.host.run_compute(partial(summarize_diff, blob, count), finish_check)
 
     def mark_logged(self, diff_hash: bytes) -> None:

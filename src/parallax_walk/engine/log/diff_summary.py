@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from parallax_walk.adapter.linear_hash import add_hashes, hash_deltas, refine_hash
 from parallax_walk.adapter.update import get_delta_bound, scale_deltas
-from parallax_walk.adapter.update_codec import decode_deltas
+from parallax_walk.adapter.update_codec import decode_deltas, read_parameter_count
 from parallax_walk.engine.visits.early_update import get_linear_hash
 from parallax_walk.errors import CorruptDataError
 from parallax_walk.protocol.records import Record
@@ -26,8 +26,9 @@ class DiffSummary(NamedTuple):
         return refined and add_hashes(refined, self.deltas_hash)
 
 
-def summarize_diff(diff: bytes, parameter_count: int) -> DiffSummary:
-    """Decode `diff`, or raise CorruptDataError. It is CPU-bound."""
+def summarize_diff(diff: bytes, max_parameter_count: int) -> DiffSummary:
+    """Decode `diff`, which may be of an earlier run, or raise CorruptDataError. It is CPU-bound."""
+    parameter_count = min(read_parameter_count(diff), max_parameter_count)
     update = decode_deltas(diff, parameter_count)
     if update is None:
         raise CorruptDataError("a staged diff is no encoded update")

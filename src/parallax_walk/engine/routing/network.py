@@ -66,6 +66,7 @@ class Network:
 
     def apply_manifest(self, manifest: Manifest) -> None:
         self.topology.set_static_view(create_static_view(manifest))
+        self._parameter_count = manifest.model.parameter_count
         self._set_slow_rate()
 
     def subscribe(self, message_type: type[M], handler: Callable[[int, M], None]) -> None:

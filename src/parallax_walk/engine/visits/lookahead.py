@@ -161,6 +161,9 @@ class Lookahead:
         is_holder = tail.next_holder == context.holder
         if max_age > schedule.max_start_age or visit.is_discarded(tail, is_holder):
             return
+        # The weights can be newer than `tail`, and of a run that this site's manifest lacks.
+        if record.run != tail.run:
+            return
         self._started_at_step = tail.step
         self._set_visit(visit)
         # `start_visit` resets `has_removed_notes`, which then no longer covers an earlier result.

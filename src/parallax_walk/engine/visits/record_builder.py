@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher, get_version_fields
+from parallax_walk.engine.versions.runs import get_order_fields
 from parallax_walk.engine.visits.committee import CommitteeFields, plan_committee
 from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.protocol.chain import Chain
@@ -55,7 +56,7 @@ class RecordBuilder:
         context, parent, receiver = self._context, chain.tail, walk.route[0]
         changes: dict[str, Any] = {} if visit is None else _update_estimates(parent, visit)
         if rollback is not None:
-            changes |= {"rollback_serial": rollback.serial, "recent_loss": None}
+            changes |= get_order_fields(parent, rollback)
         walk_time_ms = self._get_walk_time_ms(parent)
         # The cost of a path includes penalties for unstable links, which are no time.
         walk_time_ms += round(1000 * (context.network.get_cost_s(receiver, 0) % UNSTABLE_DELAY_S))
@@ -69,8 +70,8 @@ class RecordBuilder:
         if update is not None and update.diff is not None:
             current = replace(current, step=parent.step + 1, weights_hash=update.weights_hash)
             changes["diff_size"] = len(update.diff)
-        if kind is Kind.ROLLBACK:
-            changes |= self._publisher.choose_rollback_versions(parent, current)._asdict()
+        if rollback is not None:
+            changes |= self._publisher.choose_order_versions(parent, current, rollback)._asdict()
         else:
             changes |= self._publisher.choose_versions(parent, current)._asdict()
         has_lookahead = context.manifest.training.get_lookahead_depth(parent.update_count) > 0

@@ -28,7 +28,9 @@ class InitialWeights:
         manifest, trainer = self._context.manifest, self._context.host.trainer
         candidates = (manifest.initial_training, *self._earlier_settings, manifest.training)
         for training in dict.fromkeys(filter(None, candidates)):
-            initial = trainer.create_initial_weights(replace(manifest, training=training))
+            initial = trainer.create_initial_weights(
+                replace(manifest, model=manifest.runs[0].model, training=training)
+            )
             if weights := initial.match_hash(manifest.genesis.weights_hash):
                 return weights
         self._failed_serial = manifest.serial

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from parallax_walk.admin import changes
 from parallax_walk.admin.recovery import list_unfenced_sites
+from parallax_walk.admin.runs import order_run
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.model import LookaheadDepth
+from parallax_walk.config.model import LookaheadDepth, ModelSpec, TensorSpec
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.status import RecoveryPlan
@@ -48,6 +49,15 @@ class SimulatedAuthority:
         manifest = self._simulation.manifest
         privacy = replace(manifest.training.privacy, epsilon=epsilon)
         self._push_manifest(replace(manifest, training=replace(manifest.training, privacy=privacy)))
+
+    def start_run(self, parameter_count: int) -> None:
+        simulation = self._simulation
+        run_id = simulation.manifest.serial
+        model = ModelSpec(f"model-{run_id}", 1, (TensorSpec("w.lora_A.", (1, parameter_count)),))
+        manifest = order_run(simulation.manifest, model, run_id)
+        weights = simulation.checker.history.add_run(manifest)
+        run = replace(manifest.run, weights_hash=weights.weights_hash)
+        self._push_manifest(replace(manifest, run=run))
 
     def remove_site(self, site: int) -> bool:
         """Remove `site`, unless half would be gone or the others would not stay connected."""

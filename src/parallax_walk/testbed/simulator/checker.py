@@ -279,7 +279,7 @@ class Checker:
         ]
         self.survivors.check_recovery(first, plan.fenced_sites, retained)
         published_hashes = {item.published.weights_hash for item in self.proposed.values()}
-        if first.published.weights_hash not in published_hashes:
+        if first.published.update_count and first.published.weights_hash not in published_hashes:
             raise ViolationError("P3: recover publishes weights that no record has published")
         lineage = self.history.start_generation(plan.entry.record)
         self.plans.append(plan)

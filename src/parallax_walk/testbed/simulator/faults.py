@@ -50,6 +50,8 @@ class FaultInjector:
             self._loop.call_later(fault.at_s, None, callback, fault)
         for at_s, depth in self._simulation.schedule.lookahead_changes:
             self._loop.call_later(at_s, None, self.authority.set_lookahead_depth, depth)
+        for at_s, size in self._simulation.schedule.run_changes:
+            self._loop.call_later(at_s, None, self.authority.start_run, size)
         for at_s, epsilon in self._simulation.schedule.epsilon_changes:
             self._loop.call_later(at_s, None, self.authority.set_epsilon, epsilon)
         if any(fault.kind in BACKUP_KINDS for fault in faults):

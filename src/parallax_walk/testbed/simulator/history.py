@@ -9,7 +9,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Ballot, Kind, Record, Version, Voter
 from parallax_walk.testbed.checks.checker import check_ancestor, check_chain
 from parallax_walk.testbed.simulator.event_loop import ViolationError
-from parallax_walk.testbed.simulator.trainer import create_update
+from parallax_walk.testbed.simulator.trainer import create_run_weights, create_update
 
 
 def get_required_vote_count(committee: Sequence[Voter]) -> int:
@@ -64,7 +64,10 @@ class Lineage:
         elif record.kind is Kind.ROLLBACK:
             if record.rollback_serial <= parent.rollback_serial:
                 raise ViolationError(f"P2: slot {record.slot} repeats a rollback order")
-            weights_hash = rollbacks[record.rollback_serial].weights_hash
+            if record.run == parent.run:
+                weights_hash = rollbacks[record.rollback_serial].weights_hash
+            elif record.weights_hash in self._weights and not record.update_count:
+                weights_hash = record.weights_hash
         elif record.kind is Kind.RECOVER and record.weights_hash in self._weights:
             weights_hash = record.weights_hash
             slots = [item.slot for item in self.records if item.weights_hash == weights_hash]
@@ -99,6 +102,7 @@ class History:
         self.rollbacks: dict[int, Version] = {}
         self.initial_weights = initial_weights
         self._weights = {manifest.genesis.weights_hash: initial_weights}
+        self._run_ids = {manifest.genesis.weights_hash: 0}
         self.newest = Lineage(manifest.genesis, self._weights)
         self.lineages = {0: self.newest}
         self.branches = {0: [self.newest]}
@@ -111,6 +115,18 @@ class History:
     def witnessed(self) -> Record:
         """The newest generation's last witnessed record."""
         return self.witnessed_heads[max(self.witnessed_heads)][-1]
+
+    def add_run(self, manifest: Manifest) -> Weights:
+        """Return the initial weights of the newest run of `manifest`."""
+        weights = create_run_weights(manifest.model, manifest.run.run_id)
+        self._weights[weights.weights_hash] = weights
+        self._run_ids[weights.weights_hash] = manifest.run.run_id
+        return weights
+
+    def check_run(self, weights_hash: bytes, run_id: int) -> None:
+        """Weights belong to the run under which they were first replayed."""
+        if (own_id := self._run_ids.get(weights_hash, run_id)) != run_id:
+            raise ViolationError(f"weights of run id {own_id} are used under run id {run_id}")
 
     def is_ancestor(self, ancestor: Record, record: Record) -> bool:
         """A record counts as its own ancestor."""
@@ -206,4 +222,7 @@ class History:
         line.reverse()
         for child in line:
             lineage.append_record(child, self.rollbacks)
+            self._run_ids.setdefault(child.weights_hash, child.run.run_id)
+            for item in (child, child.staged, child.published):
+                self.check_run(item.weights_hash, child.run.run_id)
         return line

@@ -89,7 +89,7 @@ Target = Literal[
 ]
 FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)
 FLEET_KINDS: tuple[FaultKind, ...] = ("patch_night", "committee_loss", "disk_images", "absence")
-FLEET_PROBABILITY = 0.4
+FLEET_PROBABILITY, RUN_PROBABILITY = 0.4, 0.15
 # The fleet's faults spare the first start, which the others hit often enough.
 FLEET_START_S = 2.0
 # "restore_all" overlaps with no other fault: it follows the recovery from all of them.
@@ -167,6 +167,8 @@ class Schedule(msgspec.Struct, frozen=True):
     privacy: PrivacySettings = PrivacySettings()
     # The times at which the authority sets another epsilon, and those values.
     epsilon_changes: tuple[tuple[float, float], ...] = ()
+    # The times at which the authority starts another run, and the sizes of those adapters.
+    run_changes: tuple[tuple[float, int], ...] = ()
 
     @property
     def training(self) -> TrainingSettings:
@@ -258,6 +260,11 @@ def draw_schedule(
             for _ in range(privacy.random() < 0.1)
         ),
     )
+    if is_mixed and (runs := Random(f"runs {seed}")).random() < RUN_PROBABILITY:
+        at_s, count = runs.uniform(0, duration_s), schedule.parameter_count
+        times_s = [at_s, min(duration_s, at_s + runs.choice([0.01, 0.5, 5]))][: runs.randint(1, 2)]
+        sizes = (count, count // 2, count + 8)
+        schedule = replace(schedule, run_changes=tuple((t, runs.choice(sizes)) for t in times_s))
     [settings] = privacy.choices(list(PRIVACY_WEIGHTS), list(PRIVACY_WEIGHTS.values()))
     depths = schedule.lookahead_depth, *dict(schedule.lookahead_changes).values()
     if settings.enabled or "auto" not in depths:

@@ -100,6 +100,9 @@ class Simulation:
             listener(self.loop.now, site, event, fields)
         self.checker.check_event(self.hosts[site], event, fields)
 
+    def check_weights_run(self, weights: Weights, run_id: int) -> None:
+        self.checker.history.check_run(weights.weights_hash, run_id)
+
     def record_signature(self, site: int, data: bytes) -> None:
         self.checker.check_vote(self.hosts[site], data)
 
@@ -162,6 +165,7 @@ class Simulation:
                 self.record_event(site, "read_refused", {"cause": str(result)})
                 return
             self.record_event(site, "read", {"step": result.step, "min_step": min_step})
+            self.checker.history.check_run(result.weights_hash, result.run.run_id)
             self.checker.check_read(site, result, min_step, seen_publications)
             if reader is not None:
                 self._reader_steps[reader] = max(self._reader_steps[reader], result.step)

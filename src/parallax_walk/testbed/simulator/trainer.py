@@ -8,6 +8,7 @@ from blake3 import blake3
 from parallax_walk.adapter.update import ChangedPages, Update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ParallaxError, PrivacyBudgetError, WorkerError
 from parallax_walk.node.trainer import PrivateVisit
@@ -34,6 +35,10 @@ def create_update(weights: Weights, site: int, data_position: int) -> Update:
     return Update(_CHANGE_BY_BYTE.take(stream), weights.grid_step)
 
 
+def create_run_weights(model: ModelSpec, run_id: int) -> Weights:
+    return Weights(np.full(model.parameter_count, run_id, np.int16))
+
+
 class SimulatedTrainer:
     def __init__(
         self, simulation: World, machine: Machine, host: SimulatedHost, budgets: SimulatedBudgets
@@ -51,7 +56,12 @@ class SimulatedTrainer:
         self._ready_at = self._loop.now + self._random.uniform(0, TRAINER_RESTART_S / 2)
 
     def create_initial_weights(self, manifest: Manifest) -> Weights:
-        return self._simulation.initial_weights
+        model = manifest.model
+        return (
+            create_run_weights(model, model.seed)
+            if model.seed
+            else self._simulation.initial_weights
+        )
 
     def is_ready(self) -> bool:
         return self.get_error() is None
@@ -90,6 +100,7 @@ class SimulatedTrainer:
         age: int = 0,
         origin: Origin | None = None,
     ) -> None:
+        self._simulation.check_weights_run(weights, manifest.run.run_id)
         if self._machine.crashes_on_token:
             self._host.crash(self._random.uniform(0.1, 1.5))
         self._visit_id = visit_id = self._visit_id + 1
