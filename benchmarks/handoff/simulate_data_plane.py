@@ -44,7 +44,12 @@ SCALED_FIELDS = {"data", "diff"}
 SCALED_CONSTANTS = {
     *("CONTROL_SIZE", "MIN_CHUNK_SIZE", "RELAYED_CHUNK_SIZE", "MAX_CHUNK_SIZE", "MIN_BULK_SIZE"),
     *("MIN_PART_SIZE", "ENCODED_BYTES_PER_S", "MEMORY_BUDGET_BYTES"),
-    *("ACCEPTOR_MEMORY_BUDGET_BYTES", "BASE_BUDGET_BYTES", "DELTA_CHUNK_SIZE"),
+    *(
+        "ACCEPTOR_MEMORY_BUDGET_BYTES",
+        "BASE_BUDGET_BYTES",
+        "MAX_PLAIN_BASE_SIZE",
+        "DELTA_CHUNK_SIZE",
+    ),
 }
 # A private visit changes about this many weights of a 16 MB and of an 84 MB adapter.
 CHANGED_COUNTS = {0: 0, 16: 573_000, 84: 1_310_000}

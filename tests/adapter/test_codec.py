@@ -5,10 +5,12 @@ import msgspec
 import numpy as np
 import pytest
 
+from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH
 from parallax_walk.adapter.codec import (
     create_snapshot,
     decode_weights,
     encode_weights,
+    round_weights,
 )
 from parallax_walk.adapter.update import Update, apply_update, count_block_values, count_blocks
 from parallax_walk.adapter.update_codec import UpdateDecoder, encode_update
@@ -215,3 +217,22 @@ def test_update_decodes_from_pieces_of_any_size(share, piece_size):
         assert decoder.missing_size <= len(blob) - start
         decoder.feed_bytes(blob[start : start + piece_size])
     assert decoder.get_result() == apply_update(base, update)
+
+
+@pytest.mark.parametrize("magnitude", [40, 2**15 - 1, 2**20])
+@pytest.mark.parametrize("base_multiple", [1, 5, 9])
+def test_rounded_weights_decode_from_any_base_or_its_snapshot(magnitude, base_multiple):
+    generator = np.random.default_rng(magnitude)
+    values = generator.integers(-magnitude, magnitude + 1, CHUNK_LENGTH + 77)
+    base = round_weights(Weights(values // 2, 2.0), base_multiple)
+    exact = Weights(values + generator.integers(-12, 1, values.size) * np.sign(values))
+    rounded = round_weights(exact, 9)
+    assert not (rounded.values % 9).any()
+    assert np.abs(rounded.values.astype(int) - exact.values).max() == 4
+    delta = encode_weights(rounded, base, 9)
+    assert len(delta) < 0.7 * len(encode_weights(exact, base))
+    for source in (base, encode_weights(base, None, base_multiple)):
+        assert decode_weights(delta, source) == rounded
+    assert decode_weights(encode_weights(rounded, None, 9), None) == rounded
+    with pytest.raises(CorruptDataError, match="checksum"):
+        decode_weights(delta, Weights(values // 2 + 9, 2.0))

@@ -2,11 +2,12 @@
 
 from collections import Counter
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.checkpoints import cohorts, distributor
+from parallax_walk.engine.checkpoints import cohorts, distributor, start_weights
 from parallax_walk.engine.checkpoints.cohorts import group_by_base
 from parallax_walk.engine.checkpoints.delivery import Delivery
 from parallax_walk.engine.checkpoints.messages import DeltaChunk
@@ -32,17 +33,25 @@ def no_tail(monkeypatch):
 class RecordedSimulation(Simulation):
     """Records the chunks that sites receive, and the weights on which they start."""
 
-    def __init__(self, monkeypatch, depth=DEPTH, scenario=None, parameter_count=4000, **settings):
+    def __init__(
+        self,
+        monkeypatch,
+        depth=DEPTH,
+        scenario=None,
+        parameter_count=4000,
+        is_private=True,
+        **settings,
+    ):
         scenario = scenario or create_scenario(SITE_COUNT, train_ms=800)
         links = tuple(replace(link, mbit_s=100, rtt_ms=4) for link in scenario.links)
         schedule = Schedule(0, replace(scenario, links=links), WalkSettings(**settings))
+        schedule = replace(schedule, privacy=replace(schedule.privacy, enabled=is_private))
         super().__init__(replace(schedule, parameter_count=parameter_count, lookahead_depth=depth))
-        self.chunks, self.start_hashes = [], {}
+        self.chunks, self.start_weights = [], {}
         start_visit = SimulatedTrainer.start_visit
 
         def record_start(trainer, manifest, weights, step, position, *arguments, **keywords):
-            names = weights.name_linearly().weights_hash, weights.paged_hash
-            self.start_hashes[trainer._host.site, position] = names
+            self.start_weights[trainer._host.site, position] = weights
             start_visit(trainer, manifest, weights, step, position, *arguments, **keywords)
 
         monkeypatch.setattr(SimulatedTrainer, "start_visit", record_start)
@@ -59,8 +68,12 @@ class RecordedSimulation(Simulation):
         assert self.loop.run_until(lambda: self.checker.chosen[-1].step >= step, timeout_s)
         updates = [item for item in self.checker.chosen if item.visit and item.slot > first_slot]
         for record in updates:
-            names = self.start_hashes[record.author, record.visit.data_position]
-            assert record.visit.ancestor.weights_hash in names
+            weights = self.start_weights[record.author, record.visit.data_position]
+            ancestor = record.visit.ancestor
+            exact = self.checker.history._weights[ancestor.weights_hash]
+            errors = weights.values - exact.values
+            assert np.abs(errors).max() <= ancestor.grid_multiple // 2
+            assert weights.grid_step == exact.grid_step
         return updates
 
     def list_acceptors(self):
@@ -87,6 +100,33 @@ def test_cohort_shares_one_delta_from_its_previous_checkpoint(monkeypatch, no_ta
     for site, chunk in chunks:
         assert (site, chunk.base_hash) in earlier
         earlier.add((site, chunk.weights_hash))
+
+
+@pytest.mark.parametrize("is_private", [True, False])
+def test_only_private_checkpoints_are_rounded_and_by_less_than_their_age(
+    monkeypatch, no_tail, is_private
+):
+    simulation = RecordedSimulation(monkeypatch, is_private=is_private)
+    first_updates = simulation.run_updates(SITE_COUNT)
+    assert first_updates[0].visit.ancestor.grid_multiple == 1
+    acceptors = simulation.list_acceptors()
+    updates = [item for item in simulation.run_updates(SITE_COUNT) if item.author not in acceptors]
+    (multiple,) = {record.visit.ancestor.grid_multiple for record in updates} - {7}
+    # The stand-in's update has a variance of 2/3, so 12 of them allow a multiple of about 7.
+    assert multiple == (5 if is_private else 1)
+
+
+def test_large_base_is_kept_as_a_snapshot(monkeypatch, no_tail):
+    monkeypatch.setattr(start_weights, "MAX_PLAIN_BASE_SIZE", 0)
+    simulation = RecordedSimulation(monkeypatch, 6, create_scenario(12, train_ms=800))
+    simulation.run_updates(36)
+    simulation.chunks.clear()
+    simulation.run_updates(24)
+    initial_hash = simulation.initial_weights.weights_hash
+    assert {chunk.base_hash for _, chunk in simulation.chunks} - {initial_hash, None}
+    bases = [host.engine._start_weights._base for host in simulation.hosts.values()]
+    assert sum(isinstance(base[1], bytes) for base in bases if base) >= 3
+    assert not simulation.event_counts["weights_rejected"]
 
 
 def test_mean_age_is_the_depth_and_no_barrier_forms(monkeypatch, has_tail):
@@ -165,8 +205,7 @@ def test_site_too_slow_for_a_tail_gets_none_and_trains_also_after_an_election(mo
     assert site not in tail_sites and tail_sites >= set(range(site))
     assert events[site, "early_visit_started"] >= 2 and events[site, "saved"] >= 2
     # The holder stops while the slow site's checkpoint is on its way.
-    start_weights = simulation.hosts[site].engine._start_weights
-    while not start_weights.is_busy:
+    while not simulation.hosts[site].engine._start_weights.is_busy:
         assert simulation.loop.now < 60
         simulation.loop.run_for(0.01)
     tails = (host.engine.replica.latest.chain.tail for host in simulation.hosts.values())

@@ -7,6 +7,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 
+from parallax_walk.adapter.codec import MAX_GRID_MULTIPLE
 from parallax_walk.engine.checkpoints.messages import Timing
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.visits.schedule import Schedule
@@ -31,6 +32,9 @@ PREPARATION_LEAD_S = 3.0
 SLOW_SOURCE_RATIO = 4
 # A site outside its cohort's tree costs two more links, and an older base a sixth more on each.
 MIN_BASE_SHARE = 0.87
+# The variance of a checkpoint's rounding error, as a share of that of the updates which it lacks in
+# its turn. A share of 1 did no measurable harm to learning, and 4 cost a fifth more visits.
+ROUNDING_VARIANCE_SHARE = 0.5
 
 
 def plan_timing(context: Context, schedule: Schedule) -> Timing:
@@ -92,6 +96,22 @@ def is_start_near(context: Context, schedule: Schedule, distance: int) -> bool:
     interval_s = max(schedule.interval_s, measure_interval_s(schedule.record))
     turn_count = distance - start_distance
     return turn_count <= 1 or 0 < turn_count * interval_s <= PREPARATION_LEAD_S
+
+
+def choose_grid_multiple(error_variance: float, grid_step: float) -> int:
+    """Return the largest odd multiple whose rounding error has at most `error_variance`."""
+    multiple = min(math.sqrt(12 * error_variance / grid_step**2 + 1), MAX_GRID_MULTIPLE)
+    return int(multiple - 1) // 2 * 2 + 1
+
+
+def plan_error_variance(context: Context, schedule: Schedule, mean_square_norm: float) -> float:
+    """Return the variance that rounding may add to a weight, given the norm of an update.
+
+    Only the noise of private updates makes the low bits of a weight worthless.
+    """
+    manifest, update_count = context.manifest, min(schedule.depth, schedule.record.update_count)
+    variance = update_count * mean_square_norm / manifest.model.parameter_count
+    return ROUNDING_VARIANCE_SHARE * variance if manifest.training.privacy.enabled else 0.0
 
 
 def group_by_base(bases: Mapping[int, list[bytes | None]]) -> dict[bytes | None, list[int]]:

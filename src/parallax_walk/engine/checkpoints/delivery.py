@@ -4,6 +4,7 @@ from collections.abc import Container, Mapping
 from functools import partial
 from itertools import pairwise
 
+from parallax_walk.engine.checkpoints.logged_weights import Checkpoint
 from parallax_walk.engine.checkpoints.messages import DeltaChunk, StartNotice, Timing
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.events import CheckpointSent
@@ -35,7 +36,7 @@ class Delivery:
         context: Context,
         weights: WeightStore,
         diff_log: DiffLog,
-        record: Record,
+        checkpoint: Checkpoint,
         timings: Mapping[int, Timing],
         schedule: Schedule,
     ) -> None:
@@ -43,7 +44,11 @@ class Delivery:
         self._weights = weights
         self._diff_log = diff_log
         # The newest record whose weights the sites have been sent.
-        self._record = record
+        self._record = checkpoint.record
+        self._weights_hash, self._grid_multiple = (
+            checkpoint.weights.weights_hash,
+            checkpoint.grid_multiple,
+        )
         # The sites that have no `StartNotice` yet. Those with a tail have its distance, and the
         # step at which they reach it unless other sites lose their turns.
         self._sites: dict[int, tuple[int, int] | None] = dict.fromkeys(timings)
@@ -72,8 +77,10 @@ class Delivery:
             self._sites.clear()
             return
         self._plan_paths(len(delta))
-        self._send_delta(True, self._record.weights_hash, base_hash, delta)
-        self._context.log_event(CheckpointSent(self._record.step, len(self._sites), len(delta)))
+        self._send_delta(True, self._weights_hash, base_hash, delta)
+        link_count = len({site for path in self._paths.values() for site in path})
+        sizes = len(self._sites), len(delta), link_count, self._grid_multiple
+        self._context.log_event(CheckpointSent(self._record.step, *sizes))
         self.start_tail()
 
     def start_tail(self) -> None:
@@ -122,7 +129,7 @@ class Delivery:
         for weights_hash, diff in result:
             self._send_delta(False, weights_hash, base_hash, diff)
             base_hash = weights_hash
-        self._record, self._is_busy = record, False
+        self._record, self._weights_hash, self._is_busy = record, record.weights_hash, False
         self._context.request_poll()
 
     def _plan_paths(self, size: int) -> None:
@@ -151,7 +158,8 @@ class Delivery:
     def _send_notice(self, sites: list[int]) -> None:
         if not sites:
             return
-        network, notice = self._context.network, StartNotice(self._record)
+        network = self._context.network
+        notice = StartNotice(self._record, self._weights_hash, self._grid_multiple)
         network.send_on_tree(self._create_tree(sites), notice, [])
         if self._context.site in sites:
             network.send(self._context.site, notice)

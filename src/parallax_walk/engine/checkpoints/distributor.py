@@ -4,13 +4,18 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from operator import attrgetter
 from statistics import fmean
 
-from parallax_walk.adapter.codec import encode_weights
+from parallax_walk.adapter.codec import encode_weights, round_weights
 from parallax_walk.adapter.weights import Weights
-from parallax_walk.engine.checkpoints.cohorts import group_by_base
-from parallax_walk.engine.checkpoints.committed_weights import Checkpoint, CommittedWeights
+from parallax_walk.engine.checkpoints.cohorts import (
+    choose_grid_multiple,
+    group_by_base,
+    plan_error_variance,
+)
 from parallax_walk.engine.checkpoints.delivery import Delivery
+from parallax_walk.engine.checkpoints.logged_weights import Checkpoint, LoggedWeights
 from parallax_walk.engine.checkpoints.messages import CheckpointRequest, PathLost
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import DiffLog
@@ -19,8 +24,9 @@ from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
-from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.forks import is_ancestor
 from parallax_walk.protocol.messages import Commit
+from parallax_walk.protocol.records import Record
 
 # A site repeats its request while it waits.
 REQUEST_LIFETIME_S = 6.0
@@ -36,8 +42,8 @@ BASE_LIFETIME_ROUND_COUNT = 1.25
 class _Waiting:
     request: CheckpointRequest
     expires_at: float
-    # The newest certificate when the request fell due.
-    due_at: Chain | None = None
+    # The head of the log when the request fell due.
+    due_at: Record | None = None
 
 
 class Distributor:
@@ -56,7 +62,7 @@ class Distributor:
         self._weights = weights
         self._diff_log = diff_log
         self._receive_own = receive_own
-        self._committed = CommittedWeights(context, replica, weights, diff_log)
+        self._logged = LoggedWeights(context, replica, weights, diff_log)
         self._waiting: dict[int, _Waiting] = {}
         # The id of each site's last answered request.
         self._answered_ids: dict[int, int] = {}
@@ -67,12 +73,12 @@ class Distributor:
         # Earlier checkpoints by hash, each with the slot at which it expires.
         self._bases: dict[bytes, tuple[Weights, int]] = {}
         self._schedule: Schedule | None = None
-        # The schedule and the anchor's slot for which all requests have been examined.
+        # The schedule and the head's slot for which all requests have been examined.
         self._examined: tuple[Schedule, int] | None = None
         context.network.subscribe(CheckpointRequest, self._receive_request)
 
     def poll(self) -> None:
-        self._committed.poll(bool(self._waiting))
+        self._logged.poll(bool(self._waiting))
         if self._watched:
             self._report_lost_paths()
         if not self._waiting and not self._deliveries:
@@ -82,9 +88,9 @@ class Distributor:
         chain = self._replica.latest.chain
         if self._schedule is None or not self._schedule.is_current(chain.tail):
             self._schedule = Schedule(self._context, chain.entries[-1])
-        if self._examined != (self._schedule, chain.anchor.slot):
-            self._examined = self._schedule, chain.anchor.slot
-            self._mark_due_requests(self._schedule)
+        if self._examined != (self._schedule, (head := self._logged.find_head()).slot):
+            self._examined = self._schedule, head.slot
+            self._mark_due_requests(self._schedule, head)
         self._answer_due_requests(self._schedule)
         for delivery in self._deliveries:
             delivery.send_tail(chain, self._schedule)
@@ -115,7 +121,7 @@ class Distributor:
         self._waiting[origin], self._examined = _Waiting(request, expires_at, due_at), None
         self._context.request_poll()
 
-    def _mark_due_requests(self, schedule: Schedule) -> None:
+    def _mark_due_requests(self, schedule: Schedule, head: Record) -> None:
         """A cohort is due when its sites are on average, or when one of them is far beyond."""
         now, tail_slot = self._context.get_time(), schedule.record.slot
         self._waiting = {
@@ -124,13 +130,13 @@ class Distributor:
         cohorts: dict[tuple[int, int], list[tuple[_Waiting, int]]] = defaultdict(list)
         for site, item in self._waiting.items():
             timing, distance = item.request.timing, schedule.get_distance(site)
+            if item.due_at and not is_ancestor(item.due_at, schedule.record):
+                item.due_at = None
             if item.due_at or distance is None or tail_slot < item.request.known_slot:
                 continue
-            # The turns from the anchor to the record whose weights would suit the site.
-            remaining = (
-                distance + tail_slot - self._replica.anchor.slot - timing.checkpoint_distance
-            )
-            if not distance and tail_slot == self._replica.anchor.slot:
+            # The turns from the head to the record whose weights would suit the site.
+            remaining = distance + tail_slot - head.slot - timing.checkpoint_distance
+            if not distance and tail_slot == head.slot:
                 remaining = min(remaining, -timing.cohort_size)
             cohorts[timing.cohort, timing.cohort_size].append((item, remaining))
         for (_, size), members in cohorts.items():
@@ -138,29 +144,51 @@ class Distributor:
             counts = [remaining for _, remaining in members]
             if counts and (fmean(counts) <= 0 or min(counts) <= -size):
                 for item, _ in members:
-                    item.due_at = self._replica.committed
+                    item.due_at = head
 
     def _answer_due_requests(self, schedule: Schedule) -> None:
         due = {site: item.due_at for site, item in self._waiting.items() if item.due_at}
         if not due:
             return
-        oldest = min(due.values(), key=lambda chain: chain.anchor.rank)
-        if (checkpoint := self._committed.require(oldest)) is None:
+        if (checkpoint := self._logged.require(min(due.values(), key=attrgetter("slot")))) is None:
             return
-        requests: dict[int, CheckpointRequest] = {}
-        for site, committed in due.items():
-            if committed.anchor.rank > checkpoint.committed.anchor.rank:
+        context, requests = self._context, {}
+        for site, record in due.items():
+            if record.slot > checkpoint.record.slot:
                 continue
             request = self._waiting.pop(site).request
             self._answered_ids[site] = request.request_id
-            if site == self._context.site:
-                self._receive_own(checkpoint.entry.weights)
+            if site == context.site:
+                self._receive_own(checkpoint.weights)
                 self._create_delivery(checkpoint, {site: request}, schedule).start_tail()
             else:
                 requests[site] = request
         if not requests:
             return
-        self._context.network.multicast(requests, Commit(checkpoint.committed))
+        context.network.multicast(requests, Commit(self._replica.committed))
+        norm = self._weights.update_check.mean_square_norm
+        variance = plan_error_variance(context, schedule, norm)
+        multiple = choose_grid_multiple(variance, checkpoint.weights.grid_step)
+
+        def send_rounded(weights: Weights | ParallaxError) -> None:
+            if isinstance(weights, Weights):
+                # A site that has asked again meanwhile gets the answer to its new request.
+                current = {site: requests[site] for site in requests.keys() - self._waiting.keys()}
+                self._send_deltas(
+                    Checkpoint(checkpoint.record, weights, multiple), current, schedule
+                )
+
+        # The diffs of a tail apply only to exact weights.
+        if multiple == 1 or any(x.timing.tail_distance is not None for x in requests.values()):
+            self._send_deltas(checkpoint, requests, schedule)
+        else:
+            context.host.run_compute(
+                partial(round_weights, checkpoint.weights, multiple), send_rounded
+            )
+
+    def _send_deltas(
+        self, checkpoint: Checkpoint, requests: dict[int, CheckpointRequest], schedule: Schedule
+    ) -> None:
         bases = {
             site: [*filter(self._has_base, request.base_hashes), None]
             for site, request in requests.items()
@@ -168,21 +196,24 @@ class Distributor:
         for base_hash, sites in group_by_base(bases).items():
             group = {site: requests[site] for site in sites}
             delivery = self._create_delivery(checkpoint, group, schedule)
-            encode_delta = partial(self._encode_delta, delivery, checkpoint.entry)
+            encode_delta = partial(self._encode_delta, delivery, checkpoint)
             if base_hash is None:
                 encode_delta(None)
             elif base_hash in self._bases:
                 encode_delta(CachedWeights(self._bases[base_hash][0]))
+            elif entry := self._weights.get(base_hash):
+                encode_delta(entry)
             else:
                 self._weights.load(base_hash, encode_delta)
-        self._keep_base(checkpoint.entry.weights)
+        self._keep_base(checkpoint.weights)
 
     def _create_delivery(
         self, checkpoint: Checkpoint, requests: dict[int, CheckpointRequest], schedule: Schedule
     ) -> Delivery:
         timings = {site: request.timing for site, request in requests.items()}
-        record = checkpoint.committed.anchor
-        delivery = Delivery(self._context, self._weights, self._diff_log, record, timings, schedule)
+        delivery = Delivery(
+            self._context, self._weights, self._diff_log, checkpoint, timings, schedule
+        )
         self._deliveries.append(delivery)
         expires_at = self._context.get_time() + PATH_WATCH_S
         self._watched |= dict.fromkeys(requests, (delivery, expires_at))
@@ -192,17 +223,13 @@ class Distributor:
         return weights_hash in self._bases or self._weights.has_snapshot(weights_hash)
 
     def _encode_delta(
-        self, delivery: Delivery, entry: CachedWeights, base: CachedWeights | ParallaxError | None
+        self, delivery: Delivery, checkpoint: Checkpoint, base: CachedWeights | ParallaxError | None
     ) -> None:
-        if isinstance(base, CachedWeights):
-            encode = partial(encode_weights, entry.weights, base.weights)
-            self._context.host.run_compute(
-                encode, partial(delivery.send_checkpoint, base.weights_hash)
-            )
-        else:
-            self._context.host.run_compute(
-                entry.get_snapshot, partial(delivery.send_checkpoint, None)
-            )
+        weights = base.weights if isinstance(base, CachedWeights) else None
+        self._context.host.run_compute(
+            partial(encode_weights, checkpoint.weights, weights, checkpoint.grid_multiple),
+            partial(delivery.send_checkpoint, weights.weights_hash if weights else None),
+        )
 
     def _keep_base(self, weights: Weights) -> None:
         """Cohorts return in cyclic order, so a full cache keeps what it has."""

@@ -4,6 +4,7 @@ from typing import Annotated
 
 import msgspec
 
+from parallax_walk.adapter.codec import MAX_GRID_MULTIPLE
 from parallax_walk.protocol.messages import Message
 from parallax_walk.protocol.records import Record
 
@@ -41,9 +42,14 @@ class DeltaChunk(Message, frozen=True, tag=86):
 
 
 class StartNotice(Message, frozen=True, tag=87):
-    """The deltas that were sent to the recipient lead to the weights of `record`."""
+    """The deltas that were sent to the recipient lead to the weights of `record`.
+
+    With a `grid_multiple` above 1 they are rounded, and `weights_hash` is not the record's.
+    """
 
     record: Record
+    weights_hash: bytes
+    grid_multiple: Annotated[int, msgspec.Meta(ge=1, le=MAX_GRID_MULTIPLE)]
 
 
 class PathLost(Message, frozen=True, tag=88):

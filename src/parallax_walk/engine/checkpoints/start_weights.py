@@ -1,16 +1,16 @@
 """Obtaining the weights on which this site trains for its next turn."""
 
 import math
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
-from parallax_walk.adapter.codec import decode_weights, encode_weights
+from parallax_walk.adapter.codec import Base, encode_weights
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
 from parallax_walk.engine.checkpoints.cohorts import plan_timing, rank_sources
 from parallax_walk.engine.checkpoints.delivery import DELTA_CHUNK_SIZE
+from parallax_walk.engine.checkpoints.logged_weights import Checkpoint
 from parallax_walk.engine.checkpoints.messages import (
     CheckpointRequest,
     DeltaChunk,
@@ -46,11 +46,8 @@ MAX_DELTA_COUNT = 512
 LATE_AGE_RATIO = 2
 # An attempt ends if its caller has not asked for this long.
 UNUSED_TIMEOUT_S = 5.0
-
-
-class StartingWeights(NamedTuple):
-    record: Record
-    weights: Weights
+# A larger base is kept as a snapshot, which takes a quarter of the memory, and twice the CPU time.
+MAX_PLAIN_BASE_SIZE = 16 << 20
 
 
 class _DeltaKey(NamedTuple):
@@ -73,7 +70,7 @@ class _Attempt:
     deltas: dict[_DeltaKey, Assembly] = field(default_factory=dict)
     # The checkpoint with the diffs that have been applied to it, and the weights to reach.
     weights: Weights | None = None
-    target: Record | None = None
+    target: StartNotice | None = None
     is_decoding: bool = False
 
     @property
@@ -81,9 +78,9 @@ class _Attempt:
         return bool(self.deltas or self.weights or self.target or self.is_decoding)
 
     @property
-    def result(self) -> StartingWeights | None:
+    def result(self) -> Checkpoint | None:
         if self.target and self.weights and self.weights.weights_hash == self.target.weights_hash:
-            return StartingWeights(self.target, self.weights)
+            return Checkpoint(self.target.record, self.weights, self.target.grid_multiple)
         return None
 
 
@@ -99,10 +96,8 @@ class StartWeights:
         self._failed_at: dict[int, float] = {}
         # After a delta has failed to verify, the next request names no base.
         self._is_after_damage = False
-        # The hash and the snapshot of the last checkpoint, which take less memory than its weights.
-        self._base: tuple[bytes, bytes] | None = None
-        # The newest checkpoint, until it is encoded as the base.
-        self._checkpoint: Weights | None = None
+        # The hash of the last checkpoint, and its weights or their snapshot.
+        self._base: tuple[bytes, Weights | bytes] | None = None
         context.network.subscribe(DeltaChunk, self._receive_chunk)
         context.network.subscribe(StartNotice, self._receive_notice)
         context.network.subscribe(PathLost, self._receive_path_loss)
@@ -111,7 +106,7 @@ class StartWeights:
     def is_busy(self) -> bool:
         return self._attempt is not None and self._attempt.has_begun
 
-    def require(self, schedule: Schedule) -> StartingWeights | None:
+    def require(self, schedule: Schedule) -> Checkpoint | None:
         """Return the weights for this site's next turn, or work toward that.
 
         Callers repeat the call in every poll. The record can be newer than that of `schedule`.
@@ -139,12 +134,14 @@ class StartWeights:
 
     def release(self) -> None:
         """Call this after starting a visit on the result of `require`, or after refusing it."""
-        self._attempt, self._failure_count = None, 0
-        if (weights := self._checkpoint) is not None:
-            self._checkpoint = self._base = None
+        attempt, self._attempt, self._failure_count = self._attempt, None, 0
+        weights = self._base and self._base[1]
+        if isinstance(weights, Weights) and weights.nbytes > MAX_PLAIN_BASE_SIZE:
+            result = attempt and attempt.result
+            multiple = result.grid_multiple if result and result.weights is weights else 1
             self._context.host.run_compute(
-                partial(encode_weights, weights, None),
-                partial(self._set_base, weights.weights_hash),
+                partial(encode_weights, weights, None, multiple),
+                partial(self._replace_base, weights.weights_hash),
             )
 
     def receive_own(self, weights: Weights) -> None:
@@ -156,9 +153,9 @@ class StartWeights:
         if self._attempt and self._context.get_time() > self._required_at + UNUSED_TIMEOUT_S:
             self.release()
 
-    def _set_base(self, weights_hash: bytes, snapshot: bytes | ParallaxError) -> None:
-        if not isinstance(snapshot, ParallaxError):
-            self._base = weights_hash, snapshot
+    def _replace_base(self, weights_hash: bytes, snapshot: bytes | ParallaxError) -> None:
+        if self._base and self._base[0] == weights_hash:
+            self._base = None if isinstance(snapshot, ParallaxError) else (weights_hash, snapshot)
 
     def _check_attempt(
         self, attempt: _Attempt, schedule: Schedule, timing: Timing, distance: int
@@ -231,7 +228,7 @@ class StartWeights:
     def _receive_notice(self, origin: int, notice: StartNotice) -> None:
         attempt = self._attempt
         if attempt is not None and attempt.source == origin and attempt.result is None:
-            attempt.target, attempt.progress_at = notice.record, self._context.get_time()
+            attempt.target, attempt.progress_at = notice, self._context.get_time()
             self._decode_deltas(attempt)
 
     def _receive_path_loss(self, origin: int, message: PathLost) -> None:
@@ -268,23 +265,20 @@ class StartWeights:
         delta, attempt.is_decoding = b"".join(attempt.deltas.pop(key).prefix), True
         finish_decoding = partial(self._finish_decoding, attempt, True)
 
-        def decode_delta(get_base: Callable[[], Weights | None]) -> None:
-            self._context.host.run_compute(
-                lambda: decode_and_verify(delta, get_base(), key.weights_hash), finish_decoding
-            )
-
-        def finish_load(result: CachedWeights | ParallaxError) -> None:
-            if isinstance(result, ParallaxError):
-                finish_decoding(result)
+        def decode_delta(base: Base | ParallaxError) -> None:
+            if isinstance(base, ParallaxError):
+                finish_decoding(base)
             else:
-                decode_delta(lambda: result.weights)
+                self._context.host.run_compute(
+                    partial(decode_and_verify, delta, base, key.weights_hash), finish_decoding
+                )
 
         if key.base_hash is None:
-            decode_delta(lambda: None)
+            decode_delta(None)
         elif self._base is not None and self._base[0] == key.base_hash:
-            decode_delta(partial(decode_weights, self._base[1], None))
+            decode_delta(self._base[1])
         elif self._weights.has_snapshot(key.base_hash):
-            self._weights.load(key.base_hash, finish_load)
+            self._weights.files.read_snapshot(key.base_hash, decode_delta)
         else:
             self._attempt = None
             self._context.request_poll()
@@ -319,5 +313,5 @@ class StartWeights:
             return
         attempt.weights = result.weights
         if is_checkpoint:
-            self._checkpoint, self._is_after_damage = result.weights, False
+            self._base, self._is_after_damage = (result.weights_hash, result.weights), False
         self._decode_deltas(attempt)

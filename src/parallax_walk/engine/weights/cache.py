@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from parallax_walk.adapter.codec import decode_weights, encode_weights
+from parallax_walk.adapter.codec import Base, decode_weights, encode_weights
 from parallax_walk.adapter.update_batch import apply_encoded_updates
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.context import Context
@@ -49,8 +49,11 @@ class UnappliedDiff:
 ChildWeights = CachedWeights | UnappliedDiff
 
 
-def decode_and_verify(blob: bytes, base: Weights | None, weights_hash: bytes) -> CachedWeights:
-    return verify_weights(decode_weights(blob, base), blob, base, weights_hash)
+def decode_and_verify(blob: bytes, base: Base, weights_hash: bytes) -> CachedWeights:
+    weights = decode_weights(blob, base)
+    if isinstance(base, bytes):
+        return CachedWeights(verify_weights(weights, b"", None, weights_hash).weights)
+    return verify_weights(weights, blob, base, weights_hash)
 
 
 def apply_and_verify(diffs: list[bytes], base: Weights, weights_hash: bytes) -> CachedWeights:

@@ -2,8 +2,9 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
-from parallax_walk.adapter.codec import create_snapshot, decode_weights
+from parallax_walk.adapter.codec import create_snapshot
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
@@ -276,7 +277,7 @@ class Fetcher:
                     self._store_snapshot(fetch, chunk, blob, base_snapshot)
                 else:
                     self._context.host.run_compute(
-                        lambda: _decode_reply(blob, base, base_snapshot, chunk.weights_hash),
+                        partial(decode_and_verify, blob, base_snapshot or base, chunk.weights_hash),
                         self._start_job(fetch, request.priority),
                     )
 
@@ -325,11 +326,3 @@ class Fetcher:
 
         fetch.is_busy = True
         return finish_job
-
-
-def _decode_reply(
-    blob: bytes, base: Weights | None, base_snapshot: bytes | None, weights_hash: bytes
-) -> CachedWeights:
-    if base_snapshot is not None:
-        base = decode_weights(base_snapshot, None)
-    return decode_and_verify(blob, base, weights_hash)

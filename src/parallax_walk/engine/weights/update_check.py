@@ -23,6 +23,7 @@ from parallax_walk.training.update_limit import (
 MAX_REFUSAL_COUNT = 64
 # A single acceptor that refuses an update may be the faulty machine itself.
 MIN_REFUSER_COUNT = 2
+NORM_SMOOTHING = 1 / 16
 
 
 class UpdateCheck:
@@ -36,6 +37,8 @@ class UpdateCheck:
         self._own_refusals: deque[tuple[bytes, int]] = deque(maxlen=MAX_REFUSAL_COUNT)
         # The weights for which this site must not vote.
         self.blocked_hashes: set[bytes] = set()
+        # Of the recent valid staged diffs under the manifest with this serial, or 0 before any.
+        self.mean_square_norm, self._norm_serial = 0.0, 0
         context.network.subscribe(UpdateRefusal, self._receive_refusal)
 
     def has_refused_update(self, chain: Chain) -> bool:
@@ -57,7 +60,12 @@ class UpdateCheck:
 
     def check_norm(self, record: Record, norm: float) -> None:
         """Check the update of `record`, whose staged diff has `norm`."""
-        if not norm <= (limit := self._compute_limit(record)) and not self._is_refused(record):
+        if record.manifest_serial != self._norm_serial:
+            self.mean_square_norm, self._norm_serial = 0.0, record.manifest_serial
+        if norm <= (limit := self._compute_limit(record)):
+            mean = self.mean_square_norm or norm**2
+            self.mean_square_norm = mean + NORM_SMOOTHING * (norm**2 - mean)
+        elif not self._is_refused(record):
             self._refuse_updates([record], norm / limit)
 
     def refuse_record(self, record: Record, cause: str) -> None:
