@@ -221,6 +221,8 @@ class CheckpointSent(Event, frozen=True):
     step: int
     site_count: int
     size: int
+    link_count: int
+    grid_multiple: int
 
 
 class FetchTimedOut(WarningEvent, frozen=True):

@@ -88,6 +88,8 @@ class Ancestor(Extensible, frozen=True):
     overtaken_count: int = 0
     # The turns that the site passed while the visit ran.
     pass_count: int = 0
+    # The visit trained on the weights' nearest multiples of this many grid steps.
+    grid_multiple: int = 1
 
 
 class Visit(Extensible, frozen=True):

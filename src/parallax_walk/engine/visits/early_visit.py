@@ -26,6 +26,7 @@ class EarlyVisit:
     # The newest slot seen, and when.
     progress: tuple[int, float]
     ready_at: float = math.inf
+    grid_multiple: int = 1
     # The passes so far, and those of them after the visit had ended.
     pass_count: int = 0
     unstaged_pass_count: int = 0

@@ -151,7 +151,7 @@ class Lookahead:
         if (start := self._weights.require(schedule)) is None:
             return
         self._weights.release()
-        record, weights = start
+        record, weights, grid_multiple = start
         # Each turn before this site's adds at most one update.
         max_age = max(0, tail.step - record.step + distance)
         origin_at, due_step = min(self.idle_since, now), self._get_due_step(record) + max_age
@@ -164,7 +164,7 @@ class Lookahead:
         # The weights can be newer than `tail`, and of a run that this site's manifest lacks.
         if record.run != tail.run:
             return
-        self._started_at_step = tail.step
+        self._started_at_step, visit.grid_multiple = tail.step, grid_multiple
         self._set_visit(visit)
         # `start_visit` resets `has_removed_notes`, which then no longer covers an earlier result.
         self._proposed = None
@@ -187,7 +187,8 @@ class Lookahead:
         if isinstance(result, ParallaxError):
             self._store_result(visit, result)
             return
-        ancestor = Ancestor(visit.ancestor.step, visit.ancestor.weights_hash, visit.max_age)
+        record, multiple = visit.ancestor, visit.grid_multiple
+        ancestor = Ancestor(record.step, record.weights_hash, visit.max_age, grid_multiple=multiple)
         # The deltas are in memory that the trainer reuses.
         update = replace(result.update, deltas=result.update.deltas.copy())
         details = msgspec.structs.replace(result.visit, ancestor=ancestor)

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 
+from parallax_walk.adapter.codec import round_weights
 from parallax_walk.adapter.update import apply_update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
@@ -55,6 +56,7 @@ class Lineage:
             for violation in check_ancestor(record, reversed(self.records)):
                 raise ViolationError(violation)
             base = self._weights[ancestor.weights_hash if ancestor else weights_hash]
+            base = round_weights(base, ancestor.grid_multiple if ancestor else 1)
             update = create_update(base, record.author, position)
             weights = apply_update(self._weights[weights_hash], update)
             weights = weights.match_hash(record.weights_hash) or weights
