@@ -13,7 +13,7 @@ from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ParallaxError, WorkerError
-from parallax_walk.node.budget_backup import BudgetBackup
+from parallax_walk.node.budget_backup import POLL_INTERVAL_S, BudgetBackup
 from parallax_walk.node.consent import Consent
 from parallax_walk.node.removal_monitor import RemovalMonitor
 from parallax_walk.node.scheduler import Scheduler
@@ -23,7 +23,8 @@ from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.trainer_client import TrainerClient, VisitCallback
 
 # A step is charged while its passes run, so reserving its cost need not delay the handoff.
-CHARGE_POLL_INTERVAL_S = 0.1
+# Most steps are charged at once, so the interval grows until it is that of the routine exchanges.
+CHARGE_POLL_INTERVAL_S, CHARGE_POLL_GROWTH = 0.1, 1.5
 # The node's start waits this long for the budget files, so that its first status has the budget.
 FIRST_EXCHANGE_TIMEOUT_S = 3.0
 
@@ -214,9 +215,7 @@ class WorkerTrainer:
                 visit = PrivateVisit(self._backup, finish_private_visit, report_deltas)
                 self._private_visit = visit
                 send_visit(visit.finish_visit, visit.report_deltas if report_deltas else None)
-                self._scheduler.call_later(
-                    CHARGE_POLL_INTERVAL_S, partial(self._poll_charge, visit)
-                )
+                self._schedule_charge_poll(visit, CHARGE_POLL_INTERVAL_S)
 
         if settings.privacy.enabled:
             self._backup.call_when_chargeable(data_position, start_private_visit)
@@ -226,7 +225,11 @@ class WorkerTrainer:
     def _get_budget_refusal(self) -> str | None:
         return self._backup.get_refusal() if self.consent.has_notes else None
 
-    def _poll_charge(self, visit: PrivateVisit) -> None:
-        if visit.is_running:
-            self._backup.request_exchange()
-            self._scheduler.call_later(CHARGE_POLL_INTERVAL_S, partial(self._poll_charge, visit))
+    def _schedule_charge_poll(self, visit: PrivateVisit, delay_s: float) -> None:
+        def poll_charge() -> None:
+            if visit.is_running:
+                self._backup.request_exchange()
+                self._schedule_charge_poll(visit, CHARGE_POLL_GROWTH * delay_s)
+
+        if delay_s < POLL_INTERVAL_S:
+            self._scheduler.call_later(delay_s, poll_charge)

@@ -324,8 +324,11 @@ class LinkLayer:
         silence_reports = [link.is_outbound_silent for link in links]
         if self._outages.record_tick(now - previous_tick_at, has_received, silence_reports):
             self._on_outage_change(self._outages.has_outage)
-        limit_outliers([item.detector for item in self._neighbors.values() if item.link])
-        for neighbor in list(self._neighbors.values()):
+        neighbors = [item for item in self._neighbors.values() if item.link]
+        # A link is silent for at least one tick before its timeout can expire.
+        if any(item.detector.is_silent for item in neighbors):
+            limit_outliers([item.detector for item in neighbors])
+        for neighbor in neighbors:
             if neighbor.link is not None:
                 self._monitor_link(neighbor, neighbor.link, now, now - previous_tick_at)
 

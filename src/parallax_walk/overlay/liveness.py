@@ -65,7 +65,7 @@ class FailureDetector:
             self._silence_s = 0.0
         else:
             self._silence_s += min(elapsed_s, _MAX_TICK_DURATION_S)
-        return self._silence_s >= self.timeout_s
+        return self._silence_s >= BASE_TIMEOUT_S and self._silence_s >= self.timeout_s
 
     def record_timeout(self, now: float) -> None:
         self._timed_out_at = now
