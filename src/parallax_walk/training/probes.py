@@ -30,6 +30,7 @@ from parallax_walk.training.privacy.layers import list_adapted_layers, replace_f
 from parallax_walk.training.privacy.loss import LossBackpropagator
 from parallax_walk.training.privacy.packing import PACKED_PADDING_LENGTH, pack_rows
 from parallax_walk.training.privacy.products import select_attention
+from parallax_walk.training.privacy.row_gradients import BlockSelection, RowGradients
 from parallax_walk.training.visit import compute_gradients
 
 # A tolerance is this multiple of the largest change under a random relative error in the output
@@ -175,14 +176,14 @@ def _compute_private_gradient(model: AdapterModel, batch: Batch) -> torch.Tensor
     dtype, layers = model.module.get_input_embeddings().weight.dtype, list_adapted_layers(model)
     row_count = 1 if has_routed_experts(model) else len(batch.labels)
     factors = [factor.detach().to(dtype) for factor in model.factors]
-    gradients = [factor.new_zeros(row_count, *factor.shape) for factor in factors]
+    gradients = RowGradients(model, row_count, BlockSelection(model, None))
     backpropagator = LossBackpropagator(model, batch.input_ids[:, :2])
     with replace_forward(layers), select_attention(batch.input_ids, dtype):
         for layer in layers:
             layer.factors = [factors[index] for index in layer.factor_indices]
-            layer.row_gradients = [gradients[index] for index in layer.factor_indices]
+            layer.row_gradients = gradients
         backpropagator.backpropagate_loss(batch)
-    return _project_gradient([rows.float().sum(0) for rows in gradients]) / batch.token_count
+    return _project_gradient([gradients.values.sum(0)]) / batch.token_count
 
 
 def _project_gradient(gradients: list[torch.Tensor]) -> torch.Tensor:

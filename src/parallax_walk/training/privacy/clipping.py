@@ -1,24 +1,19 @@
 """Sums the clipped gradients of a batch's rows. No shape or branch depends on a row's content."""
 
-import itertools
 import math
 from collections.abc import Sequence
 
 import numpy as np
 import torch
 
-from parallax_walk.adapter.update import BLOCK_LENGTH, count_block_values, count_blocks
+from parallax_walk.adapter.update import BLOCK_LENGTH, count_block_values
 from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.errors import MachineFaultError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.training.batches import IGNORED_LABEL, Batch
 from parallax_walk.training.memory import MemoryFit
 from parallax_walk.training.privacy.isolation import has_routed_experts, probe_note_isolation
-from parallax_walk.training.privacy.layers import (
-    RowShapeError,
-    list_adapted_layers,
-    replace_forward,
-)
+from parallax_walk.training.privacy.layers import list_adapted_layers, replace_forward
 from parallax_walk.training.privacy.loss import LossBackpropagator
 from parallax_walk.training.privacy.preconditioner import (
     CurvatureRecorder,
@@ -26,7 +21,8 @@ from parallax_walk.training.privacy.preconditioner import (
     Preconditioner,
     generate_public_batch,
 )
-from parallax_walk.training.privacy.products import select_attention
+from parallax_walk.training.privacy.products import ProductTransform, select_attention
+from parallax_walk.training.privacy.row_gradients import BlockSelection, RowGradients, RowShapeError
 from parallax_walk.training.privacy.step_size import MIN_DAMPING_THRESHOLD
 
 # Rows are scaled to at most this length. The optimizer is invariant to the gradient's scale, so
@@ -45,8 +41,6 @@ _PROBE_SHAPE, _PROBE_WEIGHT = (3, 7), 1e-4
 _PROBED_LAYER_COUNT = 7
 # Larger micro-batches are no faster. By `Tensor.is_cuda`.
 _MAX_TOKEN_COUNTS = {False: 1536, True: 16384}
-# Bounds the float32 copy of bfloat16 row gradients, in elements.
-_SUM_SLICE_SIZE = 1 << 26
 
 BlockIndices = IntegerArray | None
 
@@ -57,7 +51,7 @@ class RowClipper:
         self._layers = list_adapted_layers(model)
         self._dtype = model.module.get_input_embeddings().weight.dtype
         self._sizes = [tensor.size for tensor in model.spec.tensors]
-        self._block_count = count_blocks(model.spec.parameter_count)
+        self._all_blocks = BlockSelection(model, None)
         tokens = torch.arange(math.prod(_PROBE_SHAPE), device=model.device).view(_PROBE_SHAPE)
         self.backpropagator = LossBackpropagator(model, tokens)
         self.is_routed = has_routed_experts(model)
@@ -67,12 +61,12 @@ class RowClipper:
         self.max_token_count = _MAX_TOKEN_COUNTS[tokens.is_cuda] if self.is_vectorized else 1
         with replace_forward(self._layers):
             self._load_factors(model.flat_weights)
-            gradients = self._create_row_gradients(1, [True] * len(self._sizes))
+            gradients = self._create_row_gradients(1, self._all_blocks)
             self._memory_fit = MemoryFit(
                 model,
                 self.backpropagator.run_forward,
                 self.backpropagator.logit_size,
-                row_size=2 * gradients.nbytes,
+                row_size=gradients.nbytes,
             )
         self._curvatures = self._measure_curvatures()
         self._preconditioner = Preconditioner(model, self._curvatures, MIN_DAMPING_THRESHOLD)
@@ -93,23 +87,19 @@ class RowClipper:
 
         Rows are preconditioned before they are clipped.
         """
-        device, blocks = self._model.device, self._convert_indices(block_indices)
+        selection = BlockSelection(self._model, block_indices)
         self._preconditioner = Preconditioner(self._model, self._curvatures, damping_threshold)
-        block_count = self._block_count if blocks is None else len(blocks)
-        clipped_sum = torch.zeros(block_count * BLOCK_LENGTH, device=device)
-        is_selected = self._find_selected_factors(block_indices)
+        transform = self._preconditioner.transform_product
+        clipped_sum = torch.zeros(selection.block_count * BLOCK_LENGTH, device=self._model.device)
         with (
             replace_forward(self._layers),
             self._memory_fit.split_batches(batches, self.max_token_count) as micro_batches,
         ):
             self._load_factors(self._model.flat_weights)
             for batch in micro_batches:
-                gradients = self._create_row_gradients(len(batch.labels), is_selected)
+                gradients = self._create_row_gradients(len(batch.labels), selection, transform)
                 with select_attention(batch.input_ids, self._dtype):
                     errors = self.backpropagator.backpropagate_loss(batch)
-                self._preconditioner.transform_rows(gradients.flatten(1), is_selected)
-                if blocks is not None:
-                    gradients = gradients.index_select(1, blocks)
                 _add_clipped_rows(clipped_sum, gradients, errors)
         return clipped_sum[: self.count_weights(block_indices)]
 
@@ -127,49 +117,45 @@ class RowClipper:
             for layer in self._layers:
                 shapes = (tensors[index].shape for index in layer.factor_indices)
                 layer.factors = [weights[: math.prod(shape)].view(shape) for shape in shapes]
-            layers = self._layers[:_PROBED_LAYER_COUNT]
-            indices = {index for layer in layers for index in layer.factor_indices}
-            self._create_row_gradients(1, [index in indices for index in range(len(tensors))])
-            parts = [part for layer in layers for part in layer.row_gradients if part is not None]
+            last_index = max(max(x.factor_indices) for x in self._layers[:_PROBED_LAYER_COUNT])
+            block_indices = np.arange(max(1, sum(self._sizes[: last_index + 1]) // BLOCK_LENGTH))
+            gradients = self._create_row_gradients(1, BlockSelection(self._model, block_indices))
             for micro_batch in micro_batches:
                 with select_attention(micro_batch.input_ids, self._dtype):
                     self.backpropagator.backpropagate_loss(micro_batch)
-        if (
-            not 0
-            < (magnitude := torch.stack([x.abs_().max() for x in parts]).max().item())
-            < math.inf
-        ):
+        if not 0 < (magnitude := gradients.abs_().max().item()) < math.inf:
             raise MachineFaultError(
                 f"the gradient of a public text has a magnitude of {magnitude}, so a private step "
                 "would be only noise"
             )
 
     def precondition_step(self, step: torch.Tensor, block_indices: BlockIndices = None) -> None:
-        """Apply the last sum's preconditioner in place to a vector on the selected blocks."""
-        blocks, is_selected = (
-            self._convert_indices(block_indices),
-            self._find_selected_factors(block_indices),
-        )
-        if blocks is None:
-            self._preconditioner.transform_rows(step, is_selected)
-            return
-        selected = torch.nn.functional.pad(step, (0, -len(step) % BLOCK_LENGTH))
-        weights = step.new_zeros(self._block_count, BLOCK_LENGTH)
-        weights[blocks] = selected.view(-1, BLOCK_LENGTH)
-        self._preconditioner.transform_rows(weights.flatten(), is_selected)
-        step.copy_(weights[blocks].flatten()[: len(step)])
-
-    def _convert_indices(self, block_indices: BlockIndices) -> torch.Tensor | None:
-        if block_indices is None:
-            return None
-        return torch.tensor(block_indices).long().to(self._model.device)
+        """Apply the last sum's preconditioner in place to vectors on the selected blocks."""
+        model, rows = self._model, torch.atleast_2d(step)
+        selection = BlockSelection(model, block_indices)
+        result = RowGradients(model, len(rows), selection, self._preconditioner.transform_product)
+        identity = torch.eye(model.spec.rank, device=model.device).expand(len(rows), -1, -1)
+        for index, tensor in enumerate(model.spec.tensors):
+            if runs := selection.runs[index]:
+                factors = rows.new_zeros(len(rows), tensor.size)
+                for start, stop, offset in runs:
+                    factors[:, start:stop] = rows[:, offset : offset + stop - start]
+                factors = factors.unflatten(1, tensor.shape)
+                left, right = factors.mT, identity
+                if tensor.is_down_projection:
+                    # The other lines of the factor are zero.
+                    width = tensor.shape[1]
+                    lines = {i for a, b, _ in runs for i in range(a // width, -(-b // width))}
+                    left, right = identity[:, sorted(lines)], factors[:, sorted(lines)]
+                result.add_product(index, left.flatten(0, 1), right.flatten(0, 1), 1.0)
+        rows.copy_(result.values.flatten(1)[:, : rows.shape[1]])
 
     def _measure_curvatures(self) -> list[FactorCurvature]:
         """Run the base model on public text."""
         with replace_forward(self._layers):
             self._load_factors(torch.zeros_like(self._model.flat_weights))
             # All rows add to one gradient, which is discarded.
-            self._create_row_gradients(1, [True] * len(self._sizes))
+            self._create_row_gradients(1, self._all_blocks)
             batch = generate_public_batch(self._model)
             recorder = CurvatureRecorder(self._layers, self._model)
             max_token_count = _MAX_TOKEN_COUNTS[batch.labels.is_cuda]
@@ -178,36 +164,19 @@ class RowClipper:
                     self.backpropagator.backpropagate_loss(micro_batch)
             return recorder.finish_recording()
 
-    def _find_selected_factors(self, block_indices: BlockIndices) -> list[bool]:
-        if block_indices is None:
-            return [True] * len(self._sizes)
-        ends = np.cumsum(self._sizes)
-        first = np.searchsorted(block_indices, (ends - self._sizes) // BLOCK_LENGTH)
-        return (first < np.searchsorted(block_indices, -(-ends // BLOCK_LENGTH))).tolist()
-
     def _load_factors(self, flat_weights: torch.Tensor) -> None:
         parts, tensors = flat_weights.to(self._dtype).split(self._sizes), self._model.spec.tensors
         for layer in self._layers:
             layer.factors = [parts[i].view(tensors[i].shape) for i in layer.factor_indices]
 
-    def _create_row_gradients(self, row_count: int, is_selected: list[bool]) -> torch.Tensor:
-        """Return a tensor by row, block and weight, to which the next backward pass adds.
-
-        The selected factors are zero, and the memory of the others is never touched.
-        """
-        shape = (row_count, self._block_count, BLOCK_LENGTH)
-        gradients = torch.empty(shape, dtype=self._dtype, device=self._model.device)
-        padding_size = gradients[0].numel() - self._model.spec.parameter_count
-        *parts, padding = gradients.flatten(1).split([*self._sizes, padding_size], 1)
-        for part in (*itertools.compress(parts, is_selected), padding):
-            part.zero_()
-        tensors = self._model.spec.tensors
+    def _create_row_gradients(
+        self, row_count: int, selection: BlockSelection, transform: ProductTransform | None = None
+    ) -> torch.Tensor:
+        """Return a tensor by row, block and weight, to which the next backward pass adds."""
+        gradients = RowGradients(self._model, row_count, selection, transform)
         for layer in self._layers:
-            layer.row_gradients = [
-                parts[i].unflatten(1, tensors[i].shape) if is_selected[i] else None
-                for i in layer.factor_indices
-            ]
-        return gradients
+            layer.row_gradients = gradients
+        return gradients.values
 
     def _probe_row_isolation(self, tokens: torch.Tensor) -> bool:
         """Return whether a loss in one row gives every other row a gradient of exactly zero.
@@ -221,7 +190,7 @@ class RowClipper:
             self._load_factors(weights)
             for is_labelled in torch.eye(len(tokens), dtype=torch.bool, device=tokens.device):
                 labels = tokens.where(is_labelled[:, None], IGNORED_LABEL)
-                gradients = self._create_row_gradients(len(tokens), [True] * len(self._sizes))
+                gradients = self._create_row_gradients(len(tokens), self._all_blocks)
                 try:
                     self.backpropagator.backpropagate_loss(Batch(tokens, labels, 0))
                 except RowShapeError:
@@ -237,10 +206,7 @@ def _add_clipped_rows(
     # Failing the visit for a non-finite gradient would reveal that a unit was sampled.
     gradients.nan_to_num_(0.0, 0.0, 0.0)
     # A norm of block norms keeps its float32 precision over millions of terms.
-    block_norms = torch.linalg.vector_norm(gradients, dim=2, dtype=torch.float32)
+    block_norms = torch.linalg.vector_norm(gradients, dim=2)
     lengths = ROW_NORM * (errors.norm(dim=1) / FULL_ERROR).nan_to_num_(0.0).clamp_(max=1)
     scales = lengths / block_norms.square_().sum(1).sqrt_().clamp_(min=_MIN_GRADIENT_NORM)
-    length = max(1, _SUM_SLICE_SIZE // len(gradients))
-    slices = gradients.flatten(1).split(length, 1)
-    for total, rows in zip(clipped_sum.split(length), slices, strict=True):
-        total.addmv_(rows.T.float(), scales)
+    clipped_sum.addmv_(gradients.flatten(1).T, scales)

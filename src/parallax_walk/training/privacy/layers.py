@@ -10,11 +10,8 @@ from peft.tuners.lora import LoraLayer
 from transformers.pytorch_utils import Conv1D
 
 from parallax_walk.model.adapter_model import AdapterModel
-from parallax_walk.training.privacy.products import add_row_products, apply_linear
-
-
-class RowShapeError(Exception):
-    """An adapted layer's input does not consist of the batch's rows."""
+from parallax_walk.training.privacy.products import apply_linear
+from parallax_walk.training.privacy.row_gradients import RowGradients
 
 
 class AdaptedLayer:
@@ -30,15 +27,18 @@ class AdaptedLayer:
         if type(base) in (torch.nn.Linear, Conv1D):
             self.base_weight = base.weight.T if isinstance(base, Conv1D) else base.weight
         self.factors: list[torch.Tensor] = []
-        # For each factor, the (row, *factor.shape) destination, or None if it needs no gradient.
-        self.row_gradients: list[torch.Tensor | None] = []
+        # A backward pass adds to it the gradients of the factors that it has.
+        self.row_gradients: RowGradients | None = None
         # If present, a backward pass calls these with its inputs and with its output gradients.
         self.operand_callbacks: list[Callable[[torch.Tensor], None]] = []
+
+    def needs_gradient(self, index: int) -> bool:
+        return self.row_gradients is not None and self.row_gradients.has_factor(index)
 
     def compute_output(self, anchor: torch.Tensor, inputs: torch.Tensor) -> torch.Tensor:
         """`anchor` requires a gradient, so that autograd reaches the first layer that has one."""
         base_output = None if self.base_weight is not None else self.module.base_layer(inputs)
-        is_selected = any(gradient is not None for gradient in self.row_gradients)
+        is_selected = any(map(self.needs_gradient, self.factor_indices))
         return _AdaptedProduct.apply(inputs, base_output, anchor if is_selected else None, self)
 
 
@@ -61,7 +61,8 @@ class _AdaptedProduct(torch.autograd.Function):
             assert base_output is not None
             result = base_output.clone(memory_format=torch.contiguous_format)
         result.view(-1, len(up)).addmm_(projected, up.T, alpha=layer.scaling)
-        context.save_for_backward(None if layer.row_gradients[0] is None else flat, projected)
+        needs_inputs = layer.needs_gradient(layer.factor_indices[0])
+        context.save_for_backward(flat if needs_inputs else None, projected)
         context.layer = layer
         # Unlike a view, this can be modified in place by the model.
         return result.detach()
@@ -76,10 +77,9 @@ class _AdaptedProduct(torch.autograd.Function):
             callback(operand)
         projected_gradient = apply_linear(gradient, up.T)
         operands = ((projected_gradient, flat), (gradient, projected))
-        for destination, (left, right) in zip(layer.row_gradients, operands, strict=True):
-            if destination is not None:
-                left, right = (_split_rows(operand, len(destination)) for operand in (left, right))
-                add_row_products(destination, left, right, layer.scaling)
+        for index, (left, right) in zip(layer.factor_indices, operands, strict=True):
+            if layer.needs_gradient(index):
+                layer.row_gradients.add_product(index, left, right, layer.scaling)
         input_gradient = None
         if context.needs_input_grad[0]:
             if layer.base_weight is None:
@@ -89,12 +89,6 @@ class _AdaptedProduct(torch.autograd.Function):
                 input_gradient.addmm_(projected_gradient, down, alpha=layer.scaling)
             input_gradient = input_gradient.view(*result_gradient.shape[:-1], down.shape[1])
         return input_gradient, result_gradient if context.needs_input_grad[1] else None, None, None
-
-
-def _split_rows(tokens: torch.Tensor, row_count: int) -> torch.Tensor:
-    if len(tokens) % row_count:
-        raise RowShapeError
-    return tokens.unflatten(0, (row_count, len(tokens) // row_count))
 
 
 def list_adapted_layers(model: AdapterModel) -> list[AdaptedLayer]:
@@ -120,4 +114,4 @@ def replace_forward(layers: Sequence[AdaptedLayer]) -> Iterator[None]:
     finally:
         for layer in layers:
             del layer.module.forward
-            layer.factors, layer.row_gradients = [], []
+            layer.factors, layer.row_gradients = [], None

@@ -15,6 +15,7 @@ from parallax_walk.model.adapter_model import AdapterModel, get_max_shared_lengt
 from parallax_walk.model.sequences import SequenceBatch
 from parallax_walk.training.batches import Batch
 from parallax_walk.training.privacy.layers import AdaptedLayer
+from parallax_walk.training.privacy.products import Product
 from parallax_walk.training.privacy.spectrum import CovarianceSketch, Spectrum, compute_spectrum
 
 _PUBLIC_ROW_COUNT, _PUBLIC_ROW_LENGTH = 32, 32
@@ -105,21 +106,19 @@ class Preconditioner:
         self._scales[:, :, 1:] -= self._scales[:, :, :1]
         self._outer_scales: list[float] = self._scales[:, 0, 0].tolist()
 
-    def transform_rows(self, rows: torch.Tensor, is_selected: Sequence[bool]) -> None:
-        """Apply the map in place to the selected factors of each row of flat weights."""
-        for index, factor in enumerate(self._split_factors(torch.atleast_2d(rows))):
-            if is_selected[index]:
-                # Batched products read and write a transposed factor without a copy.
-                scales, matrices, count = self._scales[index], factor.float(), len(factor)
-                basis = self._bases[index].expand(count, -1, -1)
-                rank_basis = self._rank_bases[index].expand(count, -1, -1)
-                along_rank, along_basis = rank_basis.mT.bmm(matrices), matrices.bmm(basis)
-                along_both = rank_basis.mT.bmm(along_basis).mul_(scales[1:, 1:])
-                along_basis.mul_(scales[0, 1:]).baddbmm_(rank_basis, along_both)
-                matrices.baddbmm_(along_basis, basis.mT, beta=self._outer_scales[index])
-                matrices.baddbmm_(rank_basis * scales[1:, 0], along_rank)
-                if matrices is not factor:
-                    factor.copy_(matrices)
+    def transform_product(self, index: int, product: Product) -> list[Product]:
+        """Return two products whose sum is the map of `product`, a gradient of factor `index`."""
+        is_down = self._spec.tensors[index].is_down_projection
+        narrow, wide = product if is_down else product[::-1]
+        scales, basis, rank_basis = self._scales[index], self._bases[index], self._rank_bases[index]
+        basis, rank_basis = (item.expand(len(wide), -1, -1) for item in (basis, rank_basis))
+        along_basis = wide.bmm(basis).mT.bmm(narrow)
+        along_both = along_basis.bmm(rank_basis).mul_(scales[1:, 1:].T)
+        along_basis.mul_(scales[0, 1:, None]).baddbmm_(along_both, rank_basis.mT)
+        along_rank = narrow.bmm(rank_basis).mul_(scales[1:, 0])
+        narrow = narrow.baddbmm(along_rank, rank_basis.mT, beta=self._outer_scales[index])
+        terms = (narrow, wide), (along_basis, basis.mT)
+        return [Product(*term) if is_down else Product(*term[::-1]) for term in terms]
 
     def _split_factors(self, weights: torch.Tensor) -> list[torch.Tensor]:
         """Return views of the shape (..., rank, width)."""

@@ -1,7 +1,9 @@
 """The matrix products of a private step, which need not replay bit for bit."""
 
 import contextlib
+from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 import torch
 from torch.nn.attention import SDPBackend, sdpa_kernel
@@ -18,6 +20,17 @@ _USES_ONEDNN = _HAS_ONEDNN and b"GenuineIntel" not in Path("/proc/cpuinfo").read
 _MAX_UNFUSED_WIDTH = 128
 # Up to this width, a temporary copy of the rows' gradients costs more than their products.
 _MAX_SHORT_ROW_LENGTH = 32
+
+
+class Product(NamedTuple):
+    """The matrices `left[row].T @ right[row]`, in factored form."""
+
+    left: torch.Tensor
+    right: torch.Tensor
+
+
+# A linear map of the gradient of the factor with the given index, to the terms of a sum.
+ProductTransform = Callable[[int, Product], list[Product]]
 
 
 def select_attention(
@@ -40,10 +53,10 @@ def apply_linear(
 def add_row_products(
     destination: torch.Tensor, left: torch.Tensor, right: torch.Tensor, factor: float
 ) -> None:
-    """Add `factor * left[row].T @ right[row]` to each `destination[row]`."""
-    if left.is_cpu and left.dtype == torch.float32 and left.shape[1] <= _MAX_SHORT_ROW_LENGTH:
+    """Add `factor * left[row].T @ right[row]` to each `destination[row]`, in float32."""
+    if not left.is_cpu or left.shape[1] <= _MAX_SHORT_ROW_LENGTH:
         destination.baddbmm_(left.mT, right, alpha=factor)
-    elif left.is_cpu and left.dtype == torch.float32 and left.shape[2] > right.shape[2]:
+    elif left.shape[2] > right.shape[2]:
         # MKL is four times faster if the result is wide rather than tall.
         destination.add_(torch.bmm(right.mT, left).mT, alpha=factor)
     else:

@@ -53,6 +53,8 @@ class PrivateSteps:
         self._wait_until = wait_until if self._hides_timing else lambda _: None
         self._clipper = create_clipper(model)
         self._pass_cost = _PASS_COSTS[model.device.type]
+        # The blocks of a typical step, on which its speed is measured.
+        self.timed_block_indices: BlockIndices = None
         self._sequence_length = 0
         self._sample_key: tuple[object, ...] | None = None
         self._batches: list[Batch] = []
@@ -67,8 +69,10 @@ class PrivateSteps:
         shape = Shape(max(1, int(min(8 * self._pass_cost, max_token_count)) // width), width)
         batch = self._sampler.create_padded_batch([], shape).move_to(self._model.device)
         start = time.monotonic()
+        # A routed step is extended to this time, which must then be an upper bound.
+        block_indices = None if self._clipper.is_routed else self.timed_block_indices
         # Reading a value waits for the device.
-        self._clipper.compute_clipped_sum([batch])[0].item()
+        self._clipper.compute_clipped_sum([batch], block_indices)[0].item()
         margin = _ROUTED_TIME_MARGIN if self._clipper.is_routed else 1
         return margin * (time.monotonic() - start) / batch.labels.numel()
 

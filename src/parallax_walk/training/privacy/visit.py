@@ -259,6 +259,9 @@ class PrivateTrainer:
         if limit_s == math.inf:
             return site, False, 0.0
         token_count = self._steps.count_tokens(_create_step_plan(settings, site))
+        parameter_count = self._count_parameters()
+        block_count = step_size.select_step_size(settings, parameter_count, math.inf).block_count
+        self._steps.timed_block_indices = step_size.draw_block_indices(parameter_count, block_count)
         path, measure = self._budget.path.with_suffix(_SPEED_SUFFIX), self._steps.measure_token_s
         token_s = get_token_s(path, settings.sequence_length, token_count, measure)
         max_batch_size, is_slow = site.expected_batch_size * site.note_count, False
