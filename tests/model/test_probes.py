@@ -24,7 +24,7 @@ from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.pretrained import PretrainedTokenizer
 from parallax_walk.model.probes import ModelMismatchError
 from parallax_walk.model.spec import create_tiny_model_spec
-from parallax_walk.training.privacy import layers
+from parallax_walk.training.privacy import row_gradients
 from parallax_walk.training.probes import verify_inference, verify_training
 from parallax_walk.waiting import wait_until
 from parallax_walk.workers.inference_client import InferenceClient
@@ -144,13 +144,13 @@ def test_wrong_backward_pass_is_refused(model, monkeypatch, factor, message):
 
 
 def test_private_step_without_a_gradient_is_refused(model, monkeypatch):
-    monkeypatch.setattr(layers, "add_row_products", lambda *_: None)
+    monkeypatch.setattr(row_gradients, "add_row_products", lambda *_: None)
     with pytest.raises(ModelMismatchError, match=r"private gradients .* all zero"):
         verify_training(model)
 
 
 def test_library_error_in_a_probe_names_the_remedy(model, monkeypatch):
-    monkeypatch.setattr(layers, "add_row_products", lambda *_: [].pop())
+    monkeypatch.setattr(row_gradients, "add_row_products", lambda *_: [].pop())
     with pytest.raises(WorkerError, match=r"fails in its probes with IndexError.*install"):
         verify_model(model, "trainer")
 
