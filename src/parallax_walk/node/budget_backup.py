@@ -126,11 +126,6 @@ class BudgetBackup:
             return False
         return self._result is None or not self._result.needs_declaration
 
-    @property
-    def has_waiting_visit(self) -> bool:
-        """Whether a visit waits until the cost of an earlier one is reserved."""
-        return self._waiting_visit is not None and self._reservations.is_result_waiting
-
     def get_status(self) -> BudgetStatus | None:
         """Return the status as of the last exchange, or None without privacy or an exchange."""
         settings = self._context.manifest.training.privacy

@@ -9,7 +9,7 @@ from time import timezone as standard_offset_s
 from parallax_walk.notes.changes import encode_number_version, encode_time_version
 from parallax_walk.notes.readers.rows import Interval
 
-DECIMAL_FORMAT, DOTTED_FORMAT = "decimal", "dotted"
+DOTTED_FORMAT = "dotted"
 MAX_SEQUENCE_NUMBER = 2**63
 _EPOCH, _NAIVE_EPOCH = datetime(1970, 1, 1, tzinfo=UTC), datetime(1970, 1, 1)
 _NUMBER = re.compile(r"[0-9]{1,20}(\.[0-9]{1,20})?")

@@ -30,7 +30,7 @@ COST_TOLERANCE = 1e-9
 # A declared cost that exhausts every limit. It is finite because a reservation must be.
 UNBOUNDED_COST = 1e9
 # The fields of a history that start anew with each cohort.
-_COHORT_FIELDS = ("charges", "bounds", "visit_count", "forfeited_share")
+_COHORT_FIELDS = ("charges", "bounds", "visit_count", "forfeited_share", "example_share")
 
 
 class Mechanism(NamedTuple):
