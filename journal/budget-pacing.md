@@ -16,7 +16,7 @@ a site's rate does not depend on how many others are open.
 | Question | Rejected | Chosen |
 |---|---|---|
 | Who waits | Each site declines until its next visit is due. The walk would report "no site is ready" between visits, and flood readiness changes | The holder |
-| The measure of spending | The reservations show true shares, but dropped visits and reports put a share ahead without ending the plan any sooner | Visits, from the data positions in the token |
+| The measure of spending | The reservations show true shares, but dropped visits and reports put a share ahead without ending the plan any sooner | Visits, from the data positions in the token. These misjudged a site with four steps a visit as ahead of finished ones, so the token counts visits too once one has had several steps |
 | The schedule | An end date, with catching up. It needs trusted dates, and spends in a burst after an outage | A least interval. Lost time extends the duration |
 | Stall checks | Exempt a paced walk in the status, the alert rules and the checkers. A paced walk that really stalls would go unnoticed | A record every 60 s |
 | Closed sites | A round lasts as long as with all members. Two open sites of 24 would still finish their budget in 100 minutes, and every absent site would lower the rate | A ready minority may lead the median site by 4 visits, and then has the paced rate |

@@ -109,3 +109,24 @@ def test_open_sites_do_not_run_ahead_of_closed_ones(depth):
     for trainer in closed_trainers:
         del trainer.is_ready
     simulation.wait_for_saves(20, timeout_s=20)
+
+
+def test_site_with_several_steps_per_visit_does_not_count_as_ahead():
+    privacy = PrivacySettings(planned_visit_count=8, paced_days=30)
+    simulation = ScriptedSimulation(3, privacy=privacy)
+    trainers = [simulation.hosts[site].trainer for site in range(3)]
+
+    def run_steps(run_passes, step_count, manifest, *arguments):
+        training = replace(manifest.training, steps_per_visit=step_count)
+        run_passes(replace(manifest, training=training), *arguments)
+
+    def count_visits(site):
+        records = simulation.checker.chosen
+        return sum(record.kind is Kind.UPDATE and record.author == site for record in records)
+
+    for trainer, step_count in zip(trainers, (1, 1, 16), strict=True):
+        trainer._run_passes = partial(run_steps, trainer._run_passes, step_count)
+    trainers[2].is_ready = lambda: False
+    assert simulation.loop.run_until(lambda: min(map(count_visits, (0, 1))) >= 8, 60)
+    del trainers[2].is_ready
+    assert simulation.loop.run_until(lambda: count_visits(2) >= 8, 60)

@@ -73,8 +73,10 @@ def plan_pace(
     data_positions: npt.NDArray[np.float64],
     is_ready: Sequence[bool],
 ) -> Pace:
-    """`data_positions` and `is_ready` have one value per member, and some member is ready."""
-    # A ratio of the ledger's own totals stays right after a change of `steps_per_visit`.
+    """`data_positions` and `is_ready` have one value per member, and some member is ready.
+
+    The positions count visits, or steps if every visit has had equally many.
+    """
     visit_counts = data_positions * (update_count / max(1.0, data_positions.sum()))
     ready_counts = visit_counts[np.asarray(is_ready)]
     # A member that has never trained, and is not ready to, may be a relay.
