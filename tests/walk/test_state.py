@@ -9,6 +9,7 @@ from parallax_walk.walk.policies import advance_walk, repair_walk
 from parallax_walk.walk.state import (
     WalkState,
     add_steps,
+    add_visit,
     decode_walk_state,
     encode_walk_state,
     get_data_position,
@@ -34,7 +35,7 @@ def test_encoding_round_trips(route, planned, additions):
     rounds = tuple(7 + index // 3 for index in range(len(route)))
     state = WalkState(tuple(route), rounds, sum(1 << site for site in planned), 3)
     for site, step_count in additions:
-        state = add_steps(state, site, step_count)
+        state = add_steps(add_visit(state, site, 0), site, step_count)
     decoded = decode_walk_state(encode_walk_state(state))
     assert decoded == state
     for site, _ in additions:

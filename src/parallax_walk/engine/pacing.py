@@ -10,7 +10,7 @@ from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Entry, Kind, Record
 from parallax_walk.training.privacy.pacing import SECONDS_PER_DAY, Pace, PaceCause, plan_pace
-from parallax_walk.walk.state import decode_walk_state
+from parallax_walk.walk.state import WalkState, add_visit, decode_walk_state
 
 # A waiting holder commits a record at this interval, so every stall check works unchanged.
 KEEPALIVE_INTERVAL_S = 60.0
@@ -27,6 +27,13 @@ def get_pace(context: Context, entry: Entry) -> Pace:
     if is_early and len(view.trainable) >= view.majority_size:
         return _FULL_SPEED
     return _plan_pace(privacy, entry, view.members, view.trainable)
+
+
+def count_visit(context: Context, walk: WalkState, update_count: int, step_count: int) -> WalkState:
+    """The data positions count the visits until one has several steps."""
+    privacy = context.manifest.training.privacy
+    is_needed = privacy.enabled and privacy.paced_days is not None and step_count > 1
+    return add_visit(walk, context.site, update_count) if is_needed or walk.visit_counts else walk
 
 
 class Pacer:
@@ -82,7 +89,8 @@ def _plan_pace(
     privacy: PrivacySettings, entry: Entry, members: frozenset[int], ready_sites: frozenset[int]
 ) -> Pace:
     sites = sorted(members | ready_sites)
-    positions = np.frombuffer(decode_walk_state(entry.walk_state).data_positions, "<u8")
+    walk = decode_walk_state(entry.walk_state)
+    positions = np.frombuffer(walk.visit_counts or walk.data_positions, "<u8")
     positions = np.pad(positions, (0, max(0, sites[-1] + 1 - len(positions))))
     is_ready, record = [site in ready_sites for site in sites], entry.record
     pace = plan_pace(privacy, record.update_count, positions[sites].astype(float), is_ready)

@@ -66,6 +66,8 @@ class WalkState:
     penalties: tuple[Penalty, ...] = ()
     # Rises with each unexpected pass, and falls with each update. See walk/slowdowns.py.
     pass_load: int = 0
+    # As `data_positions`, in visits. Empty until a paced walk has had a visit of several steps.
+    visit_counts: bytes = b""
     # The encoded fields that a later release has appended, which every holder passes on.
     unknown_fields: tuple[bytes, ...] = ()
 
@@ -93,6 +95,7 @@ class _EncodedState(msgspec.Struct, array_like=True):
     typical_turnaround_ms: _Count = 0
     penalties: Annotated[tuple[Penalty, ...], msgspec.Meta(max_length=MAX_PENALTY_COUNT)] = ()
     pass_load: _Count = 0
+    compressed_visit_counts: bytes = b""
 
 
 _DECODER = msgspec.msgpack.Decoder(_EncodedState)
@@ -109,11 +112,26 @@ def get_data_position(state: WalkState, site: int) -> int:
 
 def add_steps(state: WalkState, site: int, step_count: int) -> WalkState:
     """Return `state` with the data position of `site` advanced by `step_count`."""
-    offset = site * POSITION_SIZE
-    position = (get_data_position(state, site) + step_count).to_bytes(POSITION_SIZE, "little")
-    prefix = state.data_positions[:offset].ljust(offset, b"\0")
-    suffix = state.data_positions[offset + POSITION_SIZE :]
-    return replace(state, data_positions=prefix + position + suffix)
+    return replace(state, data_positions=_add_count(state.data_positions, site, step_count))
+
+
+def add_visit(state: WalkState, site: int, update_count: int) -> WalkState:
+    """Count a visit, before its steps. The first call divides `update_count` by the positions."""
+    counts = state.visit_counts
+    if not counts:
+        positions = np.frombuffer(state.data_positions, "<u8")
+        counts = (
+            np.rint(positions * (update_count / max(1, positions.sum()))).astype("<u8").tobytes()
+        )
+    return replace(state, visit_counts=_add_count(counts, site, 1))
+
+
+def _add_count(counts: bytes, site: int, increment: int) -> bytes:
+    start, end = site * POSITION_SIZE, (site + 1) * POSITION_SIZE
+    count = int.from_bytes(counts[start:end], "little") + increment
+    return (
+        counts[:start].ljust(start, b"\0") + count.to_bytes(POSITION_SIZE, "little") + counts[end:]
+    )
 
 
 def encode_walk_state(state: WalkState) -> bytes:
@@ -121,10 +139,6 @@ def encode_walk_state(state: WalkState) -> bytes:
     if state == WalkState():
         return b""
     planned = state.planned.to_bytes((state.planned.bit_length() + 7) // 8, "little")
-    positions = np.frombuffer(state.data_positions, "<u8")
-    order = _get_position_order(planned, state.route, len(positions))
-    # Byte planes compress better than whole integers, and faster.
-    planes = positions.take(order).view(np.uint8).reshape(-1, POSITION_SIZE).T
     first_round = state.round
     encoded = _EncodedState(
         first_round,
@@ -132,13 +146,15 @@ def encode_walk_state(state: WalkState) -> bytes:
         tuple([route_round - first_round for route_round in state.route_rounds]),
         planned,
         state.region_run_length,
-        _COMPRESSOR.compress(planes.tobytes()),
+        _compress_counts(state.data_positions, planned, state.route),
         state.skew,
         tours=state.tours,
         compressed_levels=state.slowdown_levels and _COMPRESSOR.compress(state.slowdown_levels),
         typical_turnaround_ms=state.typical_turnaround_ms,
         penalties=state.penalties,
         pass_load=state.pass_load,
+        compressed_visit_counts=state.visit_counts
+        and _compress_counts(state.visit_counts, planned, state.route),
     )
     unknown_fields = map(msgspec.Raw, state.unknown_fields)
     return msgspec.msgpack.encode((*msgspec.structs.astuple(encoded), *unknown_fields))
@@ -153,27 +169,43 @@ def decode_walk_state(data: bytes) -> WalkState:
         encoded = _DECODER.decode(data)
         if len(encoded.round_offsets) != len(encoded.route):
             raise ValueError("route and round_offsets differ in length")
-        planes = np.frombuffer(_decompress(encoded.compressed_positions, POSITION_SIZE), np.uint8)
+        positions = _decompress_counts(encoded.compressed_positions, encoded)
+        visit_counts = encoded.compressed_visit_counts and _decompress_counts(
+            encoded.compressed_visit_counts, encoded
+        )
         levels = encoded.compressed_levels and _decompress(encoded.compressed_levels, 1)
-        ordered = np.frombuffer(planes.reshape(POSITION_SIZE, -1).T.tobytes(), "<u8")
     except (msgspec.DecodeError, zstandard.ZstdError, ValueError) as error:
         raise CorruptDataError(f"walk state does not decode: {error}") from error
-    positions = np.empty_like(ordered)
-    positions[_get_position_order(encoded.planned, encoded.route, len(ordered))] = ordered
     return WalkState(
         encoded.route,
         tuple([encoded.round + offset for offset in encoded.round_offsets]),
         int.from_bytes(encoded.planned, "little"),
         encoded.region_run_length,
-        positions.tobytes(),
+        positions,
         encoded.skew,
         encoded.tours,
         levels,
         encoded.typical_turnaround_ms,
         encoded.penalties,
         encoded.pass_load,
+        visit_counts,
         tuple(map(bytes, _FIELD_DECODER.decode(data)[len(encoded.__struct_fields__) :])),
     )
+
+
+def _compress_counts(data: bytes, planned: bytes, route: tuple[int, ...]) -> bytes:
+    counts = np.frombuffer(data, "<u8")
+    ordered = counts.take(_get_position_order(planned, route, len(counts)))
+    # Byte planes compress better than whole integers, and faster.
+    return _COMPRESSOR.compress(ordered.view(np.uint8).reshape(-1, POSITION_SIZE).T.tobytes())
+
+
+def _decompress_counts(data: bytes, encoded: _EncodedState) -> bytes:
+    planes = np.frombuffer(_decompress(data, POSITION_SIZE), np.uint8)
+    ordered = np.frombuffer(planes.reshape(POSITION_SIZE, -1).T.tobytes(), "<u8")
+    counts = np.empty_like(ordered)
+    counts[_get_position_order(encoded.planned, encoded.route, len(ordered))] = ordered
+    return counts.tobytes()
 
 
 def _decompress(data: bytes, size_per_site: int) -> bytes:

@@ -180,6 +180,9 @@ class Turn:
                 self._outcome, self._is_working = None, False
             return None
         if outcome.visit is not None:
+            walk = pacing.count_visit(
+                context, walk, chain.tail.update_count, outcome.visit.step_count
+            )
             walk = add_steps(walk, context.site, outcome.visit.step_count)
             walk = self._meter.record_agreement(walk)
         if ends_turn:
