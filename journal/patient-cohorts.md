@@ -63,3 +63,16 @@ The oracle found each of four planted bugs within the six seeds: ignoring a lost
 It missed a fifth, a doubt that ends when the newer notes are put back, which therefore has a test of its own. Forty further seeds showed no excess; one ended early at a question of the importer, and two reached only the second cohort.
 
 On three real nodes, a walk that had stopped with all budgets spent committed its next update 0.5 s and 1.5 s after the import had ended (two runs).
+Three sites that had spent their budgets under release 0.5.0 stayed stopped after the upgrade and after a snapshot of the same patients, and resumed with 400 new ones.
+
+## Cost
+
+CPU seconds of `data prepare` for 200,000 notes of 50,000 patients, measured alternately on a loaded machine:
+
+| | First import | Night with 2,000 new notes |
+|---|---|---|
+| Before | 11.5, 10.8, 10.8 | 1.01, 1.15, 1.00 |
+| After | 10.4, 12.2, 13.1 | 0.83, 1.42, 1.37 |
+
+The comparison of texts scans every note's digests once per import, so a night is no longer independent of the store's size. An index by text was not tried.
+On that store, counting a cohort takes 0.02 s in the node, and listing it 0.08 s in a worker, once per import or worker. Neither is needed while all units are eligible.
