@@ -13,7 +13,7 @@ from parallax_walk.engine.checkpoints.start_weights import StartWeights
 from parallax_walk.engine.consensus.acceptor_role import AcceptorRole
 from parallax_walk.engine.consensus.backup_tracker import BackupTracker
 from parallax_walk.engine.consensus.backup_writer import BackupWriter
-from parallax_walk.engine.consensus.coordinator import Coordinator
+from parallax_walk.engine.consensus.coordinator import Coordinator, get_round_interval_s
 from parallax_walk.engine.consensus.fork_checks import ForkChecks
 from parallax_walk.engine.consensus.holder_role import HolderRole
 from parallax_walk.engine.consensus.member_calls import MemberCalls
@@ -58,6 +58,8 @@ from parallax_walk.protocol.inputs import ReceiveProposal
 
 # A site whose disk is slow stays off the route for at most this long after each token.
 MAX_EXCLUSION_S = 120.0
+# The next witness round causes a poll, so an idle site waits this long for it instead of a tick.
+NEXT_ROUND_TIMEOUT_S = 1.5 * timeouts.MAX_ROUND_INTERVAL_S
 
 
 class SiteEngine:
@@ -248,6 +250,7 @@ class SiteEngine:
         self.replica.writer.poll()
         self.weights.collect_garbage(self._get_pinned_hashes)
         self._was_busy = self._is_busy()
+        self.context.is_idle = not (self._was_busy or self._needs_round_results())
         interval_s = timeouts.BUSY_TICK_S if self._was_busy else timeouts.IDLE_TICK_S
         if now + interval_s < self._tick_at:
             self._schedule_tick(now + interval_s, now)
@@ -267,6 +270,8 @@ class SiteEngine:
         if tick_at != self._tick_at:
             return
         now, due_at = self._host.clock.get_time(), self._polled_at + timeouts.IDLE_TICK_S
+        if self.context.is_idle:
+            due_at = max(due_at, self.replica.committed_at + NEXT_ROUND_TIMEOUT_S)
         if now - tick_at <= MIN_TICK_DELAY_S:
             self._tick_at = float("inf")
             if due_at - now > timeouts.BUSY_TICK_S and not self._was_busy:
@@ -302,6 +307,17 @@ class SiteEngine:
             any(save.entry.record.slot > state.witnessed.slot for save in saves)
             and self.context.can_witness(state.anchor)
             and self._coordinator.find_coordinator() is not None
+        )
+
+    def _needs_round_results(self) -> bool:
+        """Return whether the next tick is too late to act on the result of a witness round."""
+        context, state = self.context, self.replica.state
+        return (
+            get_round_interval_s(context) < timeouts.IDLE_TICK_S
+            or self.reservations.is_result_waiting
+            or context.is_draining
+            or state.needs_rejoin
+            or bool(state.pending_saves)
         )
 
     def _is_busy(self) -> bool:
