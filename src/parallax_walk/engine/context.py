@@ -45,6 +45,8 @@ class Context:
         self.event_counts: Counter[str] = Counter()
         # Set when the process is about to stop and must hand on its duties.
         self.is_draining = False
+        # Whether the last poll found no duty, and nothing that waits for a witness round.
+        self.is_idle = False
         # Set while the trainer works on this site's next visit, or has finished it.
         self.has_early_visit = False
         # Set while this site holds manifests of two histories. It then neither votes nor serves.

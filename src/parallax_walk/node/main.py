@@ -1,6 +1,7 @@
 """The node process, from start to graceful stop."""
 
 import asyncio
+import gc
 import os
 import signal
 import sys
@@ -123,6 +124,9 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         )
         stack.callback(release.cancel)
         stack.callback(host.evaluator.cancel_evaluation)
+        # A full collection of the modules and the manifest would pause the event loop.
+        gc.collect()
+        gc.freeze()
         await stop_requested.wait()
         await _drain_site(site, host.links)
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
+from operator import attrgetter
 from typing import Any, NamedTuple, TypeVar, get_args
 
 from parallax_walk.config.manifest_validation import is_retired_index
@@ -250,7 +251,8 @@ class Replica:
                 listener(ready.committed_records)
         if state.witness.witnessed is not old.witness.witnessed:
             self._report_witnessed()
-        if any(getattr(state, name) is not getattr(old, name) for name in _POLLED_FIELDS):
+        changes = [x for x in _POLLED_FIELDS if getattr(state, x) is not getattr(old, x)]
+        if changes and not (changes == ["witness"] and context.is_idle and _is_routine(old, state)):
             context.request_poll()
 
     def _handle_outputs(self, outputs: Iterable[Output]) -> None:
@@ -281,6 +283,13 @@ class Replica:
     def _log_fork(self) -> None:
         if self.state.fork is not None and (cause := self.alarm):
             self._context.log_event(events.ForkDetected(cause))
+
+
+def _is_routine(old: ReplicaState, new: ReplicaState) -> bool:
+    """Return whether the new witness state can wait for the next tick of a site without duties."""
+    get_fields = attrgetter("election_id", "manifest_serial", "staged", "published", "review")
+    has_same_promise = old.witness.promised == new.witness.promised
+    return has_same_promise and get_fields(old.witnessed) == get_fields(new.witnessed)
 
 
 def _describe_record(record: Record) -> str:
