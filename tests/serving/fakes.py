@@ -207,6 +207,7 @@ class FakeInference:
         self.running_count = 0
 
     async def generate(self, weights, request):
+        weights = await weights.load()
         self.requests.append(request)
         prompt = request.prompt if request.messages is None else request.messages[-1].content
         if prompt == "too long":

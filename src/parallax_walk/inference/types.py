@@ -7,6 +7,8 @@ import msgspec
 from parallax_walk.model.chat import ChatMessage
 
 FinishReason = Literal["stop", "length"]
+# The worker's scheduler treats the samples of an evaluation as the requests of one more client.
+EVALUATION_CLIENT_ID = -1
 
 
 class GenerationRequest(msgspec.Struct, frozen=True):

@@ -18,7 +18,7 @@ from parallax_walk.serving.completion_request import CompletionRequest
 from parallax_walk.serving.responses import ApiError
 from parallax_walk.serving.shared_loads import SharedLoads
 from parallax_walk.serving.waiting_requests import WaitingRequests
-from parallax_walk.workers.inference_client import InferenceClient
+from parallax_walk.workers.inference_client import InferenceClient, StoredWeights
 
 WEIGHTS_CACHE_S = 10.0
 
@@ -86,10 +86,14 @@ class RunningAnswer:
         task.add_done_callback(lambda _: self._reader.end_completion(generation.client_id))
         return task
 
+    async def _load_weights(self) -> Weights:
+        weights = await self._reader.load_weights(self.version)
+        self.phase_times.setdefault("weights", time.monotonic())
+        return weights
+
     async def _generate_choice(self, index: int, generation: GenerationRequest) -> None:
+        weights = StoredWeights(self.version.weights_hash, self._load_weights)
         try:
-            weights = await self._reader.load_weights(self.version)
-            self.phase_times.setdefault("weights", time.monotonic())
             inference = self._reader.get_inference(self.version)
             async with aclosing(inference.generate(weights, generation)) as chunks:
                 async for chunk in chunks:

@@ -1,14 +1,17 @@
 """Runs a scenario under load and faults, checks the promises and writes the output files."""
 
 import asyncio
+import os
 import shutil
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import psutil
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.testbed import report
@@ -24,6 +27,8 @@ from parallax_walk.testbed.readers import run_readers
 from parallax_walk.testbed.scenario import Scenario
 
 PROGRESS_INTERVAL_S = 10.0
+# Puts the readers and the inference workers above the nodes. See journal/read-latency.md.
+READ_NICE_INCREMENT = -13
 
 
 async def run_bench(
@@ -47,9 +52,10 @@ async def run_bench(
             async with cluster:
                 start_time = cluster.log.start_time
                 assert start_time is not None
-                reads, faults, usage = await apply_load(
-                    cluster, start_time, show_progress, injector_type
-                )
+                with prioritize_reads(cluster):
+                    reads, faults, usage = await apply_load(
+                        cluster, start_time, show_progress, injector_type
+                    )
         show_progress("checking the history and evaluating the model")
         history = create_history(cluster.events, start_time, reads, faults)
         ledger = merge_ledgers(map(cluster.get_state_directory, cluster.site_ids))
@@ -61,6 +67,30 @@ async def run_bench(
     finally:
         if not keep_state:
             shutil.rmtree(directory)
+
+
+@contextmanager
+def prioritize_reads(cluster: LocalCluster) -> Iterator[None]:
+    """As root, raise the priority of the readers, and of the fork servers and their new workers.
+
+    Real readers and inference workers do not wait for a CPU behind hundreds of other sites.
+    """
+    services = cluster.process_group.get_service_pids()
+    pids = [os.getpid(), *(pid for name, pid in services.items() if name.startswith("fork"))]
+    original_niceness = {process: process.nice() for process in map(psutil.Process, pids)}
+
+    def set_niceness(increment: int) -> None:
+        for process, niceness in original_niceness.items():
+            with suppress(OSError, psutil.Error):
+                # A thread that waits for a CPU can hold the interpreter lock.
+                for thread in process.threads():
+                    os.setpriority(os.PRIO_PROCESS, thread.id, niceness + increment)
+
+    set_niceness(READ_NICE_INCREMENT)
+    try:
+        yield
+    finally:
+        set_niceness(0)
 
 
 async def apply_load(

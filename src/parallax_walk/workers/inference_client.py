@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec
@@ -13,7 +13,7 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError, ContextLengthError, ParallaxError, WorkerError
 from parallax_walk.evaluation.local_types import LocalScores
 from parallax_walk.evaluation.types import MeasurementRequest
-from parallax_walk.inference.types import GenerationChunk, GenerationRequest
+from parallax_walk.inference.types import EVALUATION_CLIENT_ID, GenerationChunk, GenerationRequest
 from parallax_walk.protocol.versions import Measurement
 from parallax_walk.workers.connection import WorkerConnection, ignore_exception
 from parallax_walk.workers.messages import (
@@ -27,6 +27,7 @@ from parallax_walk.workers.messages import (
     Message,
     Ping,
     Readiness,
+    Role,
     ScoredLocally,
     ScoreLocally,
     VersionLoaded,
@@ -39,6 +40,13 @@ PROGRESS_TIMEOUT_S = 300.0
 PROGRESS_CHECK_COUNT = 30
 # Completions are refused while the worker leaves this many bytes of requests unread.
 MAX_UNSENT_BYTES = 128 << 20
+
+
+class StoredWeights(NamedTuple):
+    """Weights that are loaded only if the worker lacks them, and while it starts."""
+
+    weights_hash: bytes
+    load: Callable[[], Awaitable[Weights]]
 
 
 @dataclass(slots=True)
@@ -63,13 +71,14 @@ class _Session:
         self,
         config: NodeConfig,
         model: ModelSpec,
+        role: Role,
         wait_for_slice: Callable[[], Awaitable[None]] | None,
     ) -> None:
         self.error: str | None = None
         self.has_loaded = False
         self.streams: dict[int, _Stream] = {}
         self.connection = WorkerConnection(
-            config, model, "inference", self._handle_message, self._handle_failure, wait_for_slice
+            config, model, role, self._handle_message, self._handle_failure, wait_for_slice
         )
         self._loaded_hashes: set[bytes] = set()
         self._load_lock = asyncio.Lock()
@@ -77,8 +86,10 @@ class _Session:
         self._silent_check_count = 0
         self._watchdog: asyncio.TimerHandle | None = None
 
-    async def load_version(self, weights: Weights) -> None:
+    async def load_version(self, weights: Weights | StoredWeights) -> None:
         if weights.weights_hash not in self._loaded_hashes:
+            if isinstance(weights, StoredWeights):
+                weights = await weights.load()
             # The transfer outlives a cancellation, because it occupies the shared memory.
             task = asyncio.create_task(self._transfer_version(weights))
             task.add_done_callback(ignore_exception)
@@ -146,18 +157,24 @@ class _Session:
 
 
 class InferenceClient:
-    """Starts a worker with the node or at the first request, and after a failure or release."""
+    """Starts a worker with the node or at the first request, and after a failure or release.
+
+    With a fork server, evaluations get a second worker, which has the priority of a trainer.
+    Otherwise that would need a second copy of the base model.
+    """
 
     def __init__(self, config: NodeConfig, model: ModelSpec) -> None:
         # Limits the CPU time that the node spends on the worker's replies.
         self.wait_for_slice: Callable[[], Awaitable[None]] | None = None
         self._config = config
         self.model = model
-        self._session: _Session | None = None
+        self._sessions: dict[Role, _Session] = {}
+        self._is_forked = config.worker.fork_server_socket is not None
+        self._evaluation_role: Role = "evaluator" if self._is_forked else "inference"
         # Why the previous worker did not load. It holds until another one does.
         self._load_error: str | None = None
         self._request_ids = itertools.count(1)
-        self._release_timer: asyncio.TimerHandle | None = None
+        self._release_timers: dict[Role, asyncio.TimerHandle] = {}
         self._is_closed = False
 
     async def start(self) -> None:
@@ -165,22 +182,25 @@ class InferenceClient:
         self._preload_worker()
 
     def _preload_worker(self) -> None:
-        if self._config.worker.fork_server_socket is None:
+        if not self._is_forked:
             # The first request starts the worker again, and reports the error.
             with contextlib.suppress(WorkerError):
-                self._session = _Session(self._config, self.model, self.wait_for_slice)
+                self._start_session("inference")
+
+    def _start_session(self, role: Role) -> None:
+        self._sessions[role] = _Session(self._config, self.model, role, self.wait_for_slice)
 
     def update_model(self, model: ModelSpec) -> None:
         """Call with each new manifest. A worker that has not passed its probes is replaced."""
         if model != self.model:
             self.model = model
-            if self._session is not None and not self._is_closed:
-                session = self._session
+            if (sessions := list(self._sessions.values())) and not self._is_closed:
                 self._preload_worker()
+            for session in sessions:
                 session.connection.fail("the inference worker restarts with the new manifest")
 
     def get_error(self) -> str | None:
-        session = self._session
+        session = self._sessions.get("inference")
         if session is not None and not session.has_loaded:
             return session.error or self._load_error
         if session is None or session.error is not None or not session.get_silence_s():
@@ -191,13 +211,14 @@ class InferenceClient:
         )
 
     async def generate(
-        self, weights: Weights, request: GenerationRequest
+        self, weights: Weights | StoredWeights, request: GenerationRequest
     ) -> AsyncGenerator[GenerationChunk, None]:
         """Yield a completion computed wholly from `weights`. Closing the iterator cancels it.
 
         Raises ConfigurationError for an invalid request, and WorkerError if the worker fails.
         """
-        with self._open_stream([weights]) as (session, request_id, stream):
+        is_evaluation = request.client_id == EVALUATION_CLIENT_ID
+        with self._open_stream([weights], is_evaluation) as (session, request_id, stream):
             await session.load_version(weights)
             if session.error is None and session.connection.count_unsent_bytes() > MAX_UNSENT_BYTES:
                 raise WorkerError("the inference worker is not reading its requests")
@@ -216,7 +237,7 @@ class InferenceClient:
         self, versions: list[Weights], request: MeasurementRequest
     ) -> Measurement:
         """`versions` are the weights that `request` names. Raises WorkerError on a failure."""
-        with self._open_stream(versions) as (session, request_id, stream):
+        with self._open_stream(versions, is_evaluation=True) as (session, request_id, stream):
             for weights in versions:
                 await session.load_version(weights)
             session.connection.send(Measure(request_id, request))
@@ -228,7 +249,7 @@ class InferenceClient:
         self, weights: Weights, sequence_length: int, note_count: int
     ) -> LocalScores:
         """The result is not private, so nothing that leaves the site may depend on it."""
-        with self._open_stream([weights]) as (session, request_id, stream):
+        with self._open_stream([weights], is_evaluation=True) as (session, request_id, stream):
             await session.load_version(weights)
             session.connection.send(
                 ScoreLocally(request_id, weights.weights_hash, sequence_length, note_count)
@@ -238,14 +259,17 @@ class InferenceClient:
             return scores
 
     @contextlib.contextmanager
-    def _open_stream(self, versions: list[Weights]) -> Iterator[tuple[_Session, int, _Stream]]:
+    def _open_stream(
+        self, versions: Sequence[Weights | StoredWeights], is_evaluation: bool
+    ) -> Iterator[tuple[_Session, int, _Stream]]:
         """Keep `versions` in the worker during the block, then cancel an unfinished request."""
         if self._is_closed:
             raise WorkerError("the inference client is closed")
-        if self._session is None or self._session.error is not None:
+        role = self._evaluation_role if is_evaluation else "inference"
+        if role not in self._sessions or self._sessions[role].error is not None:
             self._load_error = self.get_error()
-            self._session = _Session(self._config, self.model, self.wait_for_slice)
-        session, request_id = self._session, next(self._request_ids)
+            self._start_session(role)
+        session, request_id = self._sessions[role], next(self._request_ids)
         stream = session.streams[request_id] = _Stream({item.weights_hash for item in versions})
         try:
             yield session, request_id, stream
@@ -253,23 +277,23 @@ class InferenceClient:
             del session.streams[request_id]
             if not stream.is_finished:
                 session.connection.send(Cancel(request_id))
-            self._schedule_release()
+            self._schedule_release(role)
 
     async def close(self) -> None:
         self._is_closed = True
-        if self._release_timer is not None:
-            self._release_timer.cancel()
-        if self._session is not None:
-            self._session.connection.fail("the inference client is closed")
+        for timer in self._release_timers.values():
+            timer.cancel()
+        for session in self._sessions.values():
+            session.connection.fail("the inference client is closed")
 
-    def _schedule_release(self) -> None:
-        if self._release_timer is not None:
-            self._release_timer.cancel()
-        if self._config.worker.fork_server_socket is not None and not self._is_closed:
+    def _schedule_release(self, role: Role) -> None:
+        if role in self._release_timers:
+            self._release_timers[role].cancel()
+        if self._is_forked and not self._is_closed:
             loop = asyncio.get_running_loop()
-            self._release_timer = loop.call_later(IDLE_TIMEOUT_S, self._release_worker)
+            self._release_timers[role] = loop.call_later(IDLE_TIMEOUT_S, self._release_worker, role)
 
-    def _release_worker(self) -> None:
-        if self._session is not None and not (self._session.streams or self._session.error):
-            self._session.connection.fail("the inference worker was released")
-            self._session = None
+    def _release_worker(self, role: Role) -> None:
+        session = self._sessions.get(role)
+        if session is not None and not (session.streams or session.error):
+            self._sessions.pop(role).connection.fail("the inference worker was released")

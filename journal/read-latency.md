@@ -1,0 +1,70 @@
+# Why reads took seconds at great depths
+
+## Problem
+
+On 600 real nodes at depths 128 to 320, the 99th percentile of a read was 7 to 9 s, and 1 to 5% of the reads were not
+answered ([data plane at scale](data-plane-at-scale.md)). The target is 0.5 s. The first suspect was the quorum read:
+acceptors are the busiest nodes, and a refusal after `READ_TIMEOUT_S` would explain the lost reads. That guess was wrong.
+
+## Where the time went
+
+All figures are measured on 300 real nodes and 16 cores of a shared Intel host, with a 16 MB adapter, 500 ms visits,
+depth 96 and 8 reads a second. The cores were saturated. A probe in each node timed the phases of a read, and read
+the worker's times on a CPU and in the run queue from `/proc/PID/schedstat`.
+
+One run of `9a088db9`, 130 s, in which other jobs also used these cores. Milliseconds:
+
+| Phase | Median | p90 | p99 |
+|---|---|---|---|
+| Whole read without `min_step` | 1,832 | 7,625 | 11,285 |
+| Whole read with `min_step`, which needs no quorum | 1,993 | 7,299 | 11,592 |
+| Quorum read, which overlaps the completion | 157 | 303 | 489 |
+| Reading and decoding the version's file, in 21% of the reads | 43 | 123 | 273 |
+| From the request for a worker until it is ready, in 14% | 1,189 | 5,755 | 9,296 |
+| Completion: on a CPU | 159 | 447 | 643 |
+| Completion: in the run queue | 1,446 | 5,379 | 8,519 |
+| Access log's fsync | 4 | 20 | 180 |
+| Stalls of the harness's event loop, 76 s in all | 79 | 232 | 779 |
+
+No node refused a read. All 31 lost ones were the reader's timeout of 10 s. So the protocol was not the cause. A
+completion of 8 tokens needs 0.13 s of a core, which makes it the longest computation that anyone waits for. Lookahead
+starts visits until the host is saturated, and the scheduler then decides who waits:
+
+- Inference workers had a niceness of -5, against -10 for 300 nodes and -15 for the proxies.
+- A read at a site without a worker queued in the fork server behind the trainers' forks, at -6.
+- The readers ran in the harness, at 0, so their own delays counted as latency.
+- The 48 evaluations of the first version take about 3 core-seconds each. They ran in the inference workers, above
+  the trainers, for 36 s at the median. The walk's rate halved meanwhile, and the slowest reads were all in that time.
+
+On separate machines none of this applies, except that a site decoded a version again although its worker had it.
+
+## Priorities
+
+One run of `9cc7293e` without versions, in which a script changed the priorities every 20 s. Each cell has two periods.
+
+| | As before | Inference -13, fork servers and harness -14 | The same, trainers under `SCHED_IDLE` |
+|---|---|---|---|
+| Read, median, ms | 901, 819 | 429, 418 | 227, 243 |
+| Read, p99, ms | 2,981, 2,737 | 992, 1,376 | 618, 777 |
+| Completion in the run queue, median, ms | 700, 521 | 228, 222 | 61, 74 |
+| Start of a worker, median, ms | 188, 168 | 66, 40 | 48, 37 |
+| Updates a second | 12.5, 10.1 | 11.8, 12.7 | 9.4, 12.3 |
+| Passes | 3, 17 | 11, 2 | 33, 21 |
+
+`SCHED_IDLE` was rejected. A trainer that shares its core with a busy node makes no progress, so its site passes the token.
+It would also starve the trainers of a test cluster beside any other load.
+
+## Decisions
+
+- `parallax bench` raises its own process and the fork servers by 13 for the measured time, which puts inference
+  workers at -18. Forked trainers return to 0. This changes the testbed, and no real site's latency. Test clusters
+  keep -5, so that their workers do not starve the nodes of another test.
+- With a fork server, evaluations run in a second forked worker at the trainers' priority. At -18, 48 of them would
+  suspend the nodes. A site without a fork server still evaluates in its inference worker, which gives completions
+  half of its time. The testbed no longer shows that delay.
+- A read decodes a version only if the worker lacks it, and while the worker starts. Before, every read after 10 idle
+  seconds did so, also on a real site: 43 ms for 16 MB.
+- Every site sent all evaluation reports to all neighbors whenever one was new. That was 71,000 frames and 242 MB for
+  one version on 300 nodes, more frames than any other message had in 130 s. When a broken probe made all 300 evaluations
+  fail, it was 271,000 frames, the walk fell from 10 to 1.4 updates a second, and quorum reads took 2 s. A site now
+  sends them at most once per 4 ms for each member beyond 50, up to an interval of 1.5 s.
