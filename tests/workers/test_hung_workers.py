@@ -31,7 +31,7 @@ def test_hung_inference_worker_is_replaced(fork_server, monkeypatch, has_request
         await generate_text(client, INITIAL_WEIGHTS, prompt="a")
         # The replies to pings keep an idle worker alive.
         await asyncio.sleep(0.2)
-        await wait_until(lambda: client._session._silent_check_count == 0)
+        await wait_until(lambda: client._sessions["inference"]._silent_check_count == 0)
         (worker,) = fork_server.list_workers()
         worker.suspend()
         set_progress_timeout(1)

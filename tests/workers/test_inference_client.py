@@ -10,12 +10,12 @@ import torch
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.errors import ConfigurationError, WorkerError
 from parallax_walk.inference.completion import Completion
-from parallax_walk.inference.types import GenerationRequest
+from parallax_walk.inference.types import EVALUATION_CLIENT_ID, GenerationRequest
 from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.tokenizer import ByteTokenizer
 from parallax_walk.training.replay import load_model
 from parallax_walk.workers import inference_client
-from parallax_walk.workers.inference_client import InferenceClient
+from parallax_walk.workers.inference_client import InferenceClient, StoredWeights
 from tests.workers.worker_setup import MODEL
 
 VERSIONS = [
@@ -160,7 +160,7 @@ def test_released_worker_frees_its_shared_memory_without_garbage_collection(
 
     async def generate_and_release(client):
         await generate_text(client, VERSIONS[0], prompt="chest pain", max_tokens=2)
-        buffers.append(weakref.ref(client._session.connection.buffer))
+        buffers.append(weakref.ref(client._sessions["inference"].connection.buffer))
         await fork_server.wait_for_worker_count(0)
         async with asyncio.timeout(30):
             while buffers[0]() is not None:
@@ -189,3 +189,39 @@ def test_replies_are_read_only_in_time_slices(fork_server):
         assert await task == expected
 
     run_with_client(fork_server, generate_without_slices)
+
+
+def test_stored_weights_are_loaded_only_if_the_worker_lacks_them(fork_server):
+    loaded_indices = []
+
+    async def generate_from_store(client, index):
+        async def load_weights():
+            # The worker starts while the weights load.
+            await fork_server.wait_for_worker_count(1)
+            loaded_indices.append(index)
+            return VERSIONS[index]
+
+        weights = StoredWeights(VERSIONS[index].weights_hash, load_weights)
+        return await generate_text(client, weights, prompt="Dx", temperature=0)
+
+    async def run(client):
+        return [await generate_from_store(client, index) for index in (0, 0, 1, 1, 0)]
+
+    expected = [generate_with_transformers(weights, "Dx", 16) for weights in VERSIONS]
+    assert run_with_client(fork_server, run) == [expected[index] for index in (0, 0, 1, 1, 0)]
+    assert loaded_indices == [0, 1, 0]
+
+
+def test_forked_evaluation_neither_delays_nor_outranks_reads(fork_server, monkeypatch):
+    async def run(client):
+        options = {"prompt": "Dx", "temperature": 0}
+        sample = await generate_text(client, VERSIONS[0], client_id=EVALUATION_CLIENT_ID, **options)
+        (evaluator,) = fork_server.list_workers()
+        evaluator.suspend()
+        async with asyncio.timeout(60):
+            assert await generate_text(client, VERSIONS[0], **options) == sample
+        (worker,) = set(fork_server.list_workers()) - {evaluator}
+        assert evaluator.nice() > worker.nice() or worker.nice() == 19
+
+    monkeypatch.setattr(inference_client, "IDLE_TIMEOUT_S", 600)
+    run_with_client(fork_server, run)

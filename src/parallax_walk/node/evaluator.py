@@ -12,7 +12,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError, WorkerError
 from parallax_walk.evaluation.repetition import SAMPLE_COUNT, SAMPLE_TOKEN_COUNT, measure_repetition
 from parallax_walk.evaluation.types import EvaluationTask, MeasurementRequest
-from parallax_walk.inference.types import GenerationRequest
+from parallax_walk.inference.types import EVALUATION_CLIENT_ID, GenerationRequest
 from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.consent import Consent
 from parallax_walk.node.scheduler import Scheduler, convert_error
@@ -24,8 +24,6 @@ from parallax_walk.workers.inference_client import InferenceClient
 # Scoring notes should take half of walk.publish_interval_s, less the time for everything else,
 # and an eighth of a short interval.
 MAX_INTERVAL_SHARE, OVERHEAD_S, MIN_INTERVAL_SHARE = 0.5, 5.0, 0.125
-# The worker's scheduler treats the samples as the requests of one more client.
-CLIENT_ID = -1
 # The time for running members to send a restored or new site its spending and its enrolment.
 REPLY_TIMEOUT_S = 10.0
 
@@ -195,7 +193,7 @@ class WorkerEvaluator:
                 prompt=self._prompt,
                 max_tokens=SAMPLE_TOKEN_COUNT,
                 seed=seed,
-                client_id=CLIENT_ID,
+                client_id=EVALUATION_CLIENT_ID,
                 allows_shared_batch=True,
             )
             return "".join([chunk.text async for chunk in self._client.generate(weights, request)])

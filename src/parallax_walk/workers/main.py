@@ -24,8 +24,9 @@ from parallax_walk.workers.trainer_worker import TrainerWorker
 from parallax_walk.workers.weight_buffer import WeightBuffer
 
 _INFERENCE_NICENESS = 10
-# Forked workers share a machine, where the trainers of many sites must not starve a site's reads.
-_FORKED_NICENESS = {"inference": 1, "trainer": 6}
+# Forked workers share a machine, where the batch work of many sites must not starve a site's reads.
+# That work also gives up any priority above the default. See journal/read-latency.md.
+_FORKED_INFERENCE_NICENESS, _FORKED_BATCH_NICENESS = 1, 6
 _PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15
 _MAX_FREE_BYTES = 1 << 30
 
@@ -45,12 +46,12 @@ def serve_connection(
     channel.send(Started(os.getpid(), get_pid_namespace()))
     try:
         ctypes.CDLL(None).prctl(_PR_SET_NAME, hello.role.encode())
-        if preloaded is not None:
-            os.nice(0 if is_reused else _FORKED_NICENESS[hello.role])
-        elif hello.role == "inference":
-            os.nice(_INFERENCE_NICENESS)
+        if hello.role == "inference":
+            os.nice(_INFERENCE_NICENESS if preloaded is None else _FORKED_INFERENCE_NICENESS)
+        elif preloaded is not None and not is_reused:
+            os.nice(max(_FORKED_BATCH_NICENESS, -os.nice(0)))
         model = _get_model(hello, preloaded)
-        verify_model(model, hello.role)
+        verify_model(model, "trainer" if hello.role == "trainer" else "inference")
         buffer = WeightBuffer(descriptors[0], hello.model.parameter_count)
         os.close(descriptors[0])
         worker_type = TrainerWorker if hello.role == "trainer" else InferenceWorker

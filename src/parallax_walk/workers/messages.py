@@ -22,7 +22,7 @@ from parallax_walk.training.contribution import Contribution
 from parallax_walk.training.depth_control import Origin
 from parallax_walk.workers.weight_buffer import SharedUpdate, SharedWeights
 
-Role = Literal["trainer", "inference"]
+Role = Literal["trainer", "inference", "evaluator"]
 # The first byte on a connection to a fork server: from a node that needs a trainer, from one that
 # needs another worker, and from a released trainer.
 TRAINER_BYTE, OTHER_BYTE, IDLE_BYTE = b"t", b"o", b"i"

@@ -13,12 +13,18 @@ class NeighborBroadcast:
         self._context = context
         self._neighbors = neighbors
         self._message: Message | None = None
-        self._sent_at = float("-inf")
+        self._sent_at = self._due_at = float("-inf")
 
-    def set_message(self, message: Message | None) -> None:
-        """Send `message` in the next `poll` if it differs from the last one. None sends nothing."""
+    def set_message(self, message: Message | None, min_interval_s: float = 0.0) -> None:
+        """Send a changed `message` in a `poll`, `min_interval_s` after the last at the earliest.
+
+        None sends nothing.
+        """
         if message != self._message:
-            self._message, self._sent_at = message, float("-inf")
+            context, due_at = self._context, self._sent_at + min_interval_s
+            if context.get_time() < due_at != self._due_at:
+                context.host.clock.call_later(due_at - context.get_time(), context.request_poll)
+            self._message, self._due_at = message, due_at
 
     def send_to_new_neighbor(self, neighbor: int) -> None:
         if self._message is not None:
@@ -26,6 +32,6 @@ class NeighborBroadcast:
 
     def poll(self) -> None:
         now = self._context.get_time()
-        if self._message is not None and now - self._sent_at >= REPEAT_INTERVAL_S:
-            self._sent_at = now
+        if self._message is not None and now >= self._due_at:
+            self._sent_at, self._due_at = now, now + REPEAT_INTERVAL_S
             self._context.network.send_to_neighbors(self._neighbors.list_live(), self._message)

@@ -42,6 +42,9 @@ MIN_TIMEOUT_S = 10.0
 MAX_ANSWER_FACTOR = 4
 # After this many timeouts, and this multiple of the first report's time, any report decides.
 LAST_TIMEOUT_COUNT = 4
+# Each site passes all reports on whenever one is new, so a large network merges those that arrive
+# within an interval. See journal/read-latency.md.
+MERGE_INTERVAL_PER_SITE_S, MIN_MERGING_SITE_COUNT, MAX_MERGE_INTERVAL_S = 0.004, 50, 1.5
 
 
 @dataclass(slots=True)
@@ -288,12 +291,15 @@ class Evaluations:
                 for item in new_reports.values()
                 if item.measurement and not item.measurement.abstention_cause
             ]
+            site_count = len(self._context.topology.static_view.members)
+            interval_s = MERGE_INTERVAL_PER_SITE_S * max(0, site_count - MIN_MERGING_SITE_COUNT)
             self.broadcast.set_message(
                 EvaluationReports(
                     current.version,
                     current.loss_source,
                     [*current.reports.values()],
                     current.retry_count,
-                )
+                ),
+                min(interval_s, MAX_MERGE_INTERVAL_S),
             )
             self._context.request_poll()

@@ -77,7 +77,7 @@ class UsageMeter:
                     _KINDS_BY_SERVICE.get(service, "trainers"),
                     sum(process.cpu_times()[:4]),
                 )
-                if process.name() == "inference":
+                if process.name() in ("inference", "evaluator"):
                     kind, self._inference_cpu_s[process] = "inference", cpu_s
                 samples[process] = ProcessSample(kind, cpu_s)
         return samples
