@@ -1,6 +1,7 @@
 import asyncio
 import subprocess
 import sys
+import weakref
 
 import numpy as np
 import psutil
@@ -159,6 +160,18 @@ def test_deadline_returns_the_completed_steps(fork_server):
             assert visit.train_s >= 2.0
             with pytest.raises(WorkerError, match="before the first step"):
                 await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, 0.1)
+
+    asyncio.run(run())
+
+
+def test_running_visit_keeps_no_reference_to_its_weights(fork_server):
+    async def run():
+        async with start_trainer(fork_server.create_config(min_visit_s=60.0)) as trainer:
+            weights = Weights(INITIAL_WEIGHTS.values + 1, INITIAL_WEIGHTS.grid_step)
+            reference = weakref.ref(weights.pages[0])
+            trainer.start_visit(weights, SETTINGS, 0, 0, TIMEOUT_S, lambda result: None)
+            del weights
+            assert trainer._runner.visit.is_sent and reference() is None
 
     asyncio.run(run())
 

@@ -109,7 +109,7 @@ class TrainerClient:
             self._prepared = message
             runner.connection.send(message)
             loop = asyncio.get_running_loop()
-            loop.run_in_executor(None, runner.connection.buffer.prefault_pages)
+            loop.run_in_executor(None, runner.connection.buffer.prefault_pages, settings)
 
     def preload_weights(self, weights: Weights) -> None:
         """Load the parent of a prepared visit's weights, so that only their diff remains."""

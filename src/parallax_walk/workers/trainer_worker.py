@@ -87,7 +87,7 @@ class TrainerWorker:
                 self._requested = None
                 # The visit meets the same error again, and reports it.
                 with contextlib.suppress(Exception), self._notes.hold_snapshot():
-                    self._buffer.prefault_pages()
+                    self._buffer.prefault_pages(request.settings)
                     trainer = self._get_trainer(request.settings)
                     trainer.prepare_visit(request.settings, request.data_position, request.limit_s)
                 release_cached_memory(self._model.device)

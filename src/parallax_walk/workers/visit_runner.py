@@ -23,7 +23,8 @@ _PAGE_BATCH_SIZE = 48
 
 @dataclass(slots=True)
 class PendingVisit:
-    weights: Weights
+    # None once they are being written, so that a long visit does not keep a second copy.
+    weights: Weights | None
     settings: TrainingSettings
     step: int
     data_position: int
@@ -78,8 +79,9 @@ class VisitRunner:
     def _send_next(self) -> None:
         if self.is_memory_busy:
             return
-        if (visit := self.visit) is not None and not visit.is_sent:
-            self._write_weights(visit.weights, lambda shared: self._send_visit(visit, shared))
+        if (visit := self.visit) is not None and (weights := visit.weights) is not None:
+            visit.weights = None
+            self._write_weights(weights, lambda shared: self._send_visit(visit, shared))
         elif (weights := self._preloaded) is not None:
             self._preloaded = None
             self._write_weights(weights, self._send_load)

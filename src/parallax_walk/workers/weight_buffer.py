@@ -9,6 +9,9 @@ import numpy as np
 from parallax_walk.adapter.update import ChangedPages, Update
 from parallax_walk.adapter.weights import IntegerArray, Weights
 from parallax_walk.adapter.weights_hash import PAGE_LENGTH, Digests
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.training.privacy.step_size import get_sparsity
+from parallax_walk.workers.allocator import populate_pages
 
 _MAX_ITEM_SIZE = 4
 _INDEX_TYPE = np.dtype("<i8")
@@ -102,10 +105,12 @@ class WeightBuffer:
             deltas.itemsize, deltas.size, update.grid_step, blocks, update.delta_scale
         )
 
-    def prefault_pages(self) -> None:
-        """Map the pages of int16 weights and int8 deltas, without changing their contents."""
-        for array in (self.get_values(2), self._get_deltas(1, self._parameter_count)):
-            array[:: mmap.PAGESIZE // array.itemsize].max()
+    def prefault_pages(self, settings: TrainingSettings) -> None:
+        """Map the pages of int16 weights and of a visit's int8 deltas, and keep their contents."""
+        count = self._parameter_count
+        sparsity = get_sparsity(settings, count) if settings.privacy.enabled else 1
+        for array in (self.get_values(2), self._get_deltas(1, -(-count // sparsity))):
+            populate_pages(array.ctypes.data, array.nbytes)
 
     def _get_deltas(self, item_size: int, count: int) -> IntegerArray:
         return np.frombuffer(self._memory, f"<i{item_size}", count, self._deltas_offset)
