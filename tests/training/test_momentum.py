@@ -23,7 +23,7 @@ from parallax_walk.training.trainer import VisitRequest
 from parallax_walk.training.update_limit import check_update, compute_norm_limit
 from tests.workers.worker_setup import MODEL
 
-SETTINGS = replace(create_default_training(True, 0.05), sequence_length=8, lookahead_depth="auto")
+SETTINGS = replace(create_default_training(True, 0.05), sequence_length=8)
 COUNT = MODEL.parameter_count
 INITIAL = create_initial_weights(MODEL, SETTINGS)
 SHIFT = np.random.default_rng(0).integers(-9, 10, COUNT)
@@ -74,10 +74,42 @@ def test_few_sites_take_the_full_rate_without_momentum():
 
 
 @pytest.mark.parametrize(
-    "fields", [{"origin": None}, {"settings": replace(SETTINGS, lookahead_depth=8)}]
+    "fields",
+    [{"origin": None}, {"settings": replace(SETTINGS, lookahead_depth=8, delay_tolerance=None)}],
 )
-def test_sequential_visit_and_fixed_depth_keep_their_step(fields):
-    assert plan_rule(**fields) == momentum.VisitRule(step_size.MIN_DAMPING_THRESHOLD)
+def test_sequential_visit_and_uncalibrated_fixed_depth_keep_their_step(fields):
+    assert plan_rule(**fields) == momentum.VisitRule(step_size.MIN_DAMPING_THRESHOLD, AGE)
+
+
+def compute_fixed_depth_rule(update_count, lap_length=600, depth_level=0.0):
+    """Return the sum of 256 visits' rates in delay tolerances, and the momentum."""
+    settings = replace(SETTINGS, lookahead_depth=255)
+    previous = momentum.create_checkpoint(create_request(INITIAL, update_count, settings))
+    request = create_request(MOVED, update_count + lap_length, settings, Origin(0, 0, depth_level))
+    rule = momentum.plan_rule(MODEL, request, previous, None, 256)
+    factor = step_size.get_rate_factor(settings, COUNT, request.step, 256, rule.rate_age)
+    rate = settings.learning_rate * factor * rule.rate_share
+    return 256 * rate / settings.delay_tolerance, rule.repeated_share * lap_length
+
+
+def test_fixed_depth_divides_the_delay_tolerance_and_adds_momentum_for_its_lower_rate():
+    assert compute_fixed_depth_rule(6000) == pytest.approx((1, 0.8))
+    assert compute_fixed_depth_rule(0)[0] < 0.45
+    # The schedule's rate is then the lower one, as under "auto".
+    rate_sum, repeated_share = compute_fixed_depth_rule(200_000)
+    assert rate_sum < 0.6 and repeated_share == pytest.approx(momentum.MOMENTUM)
+
+
+def test_control_loop_does_not_raise_the_rate_of_a_fixed_depth():
+    assert compute_fixed_depth_rule(6000, depth_level=-2.0) == pytest.approx((1, 0.2))
+
+
+def test_oscillation_at_a_high_rate_counts_less():
+    def get_unit(update_count):
+        request = create_request(MOVED, update_count, data_position=0)
+        return momentum.plan_rule(MODEL, request, None, None, 256).overshoot_unit
+
+    assert get_unit(0) / get_unit(10**6) == pytest.approx(3.8, abs=0.1)
 
 
 def test_first_visit_measures_from_the_initial_weights_and_repeats_nothing():

@@ -67,10 +67,11 @@ def with_privacy(settings, **fields):
     return replace(settings, privacy=replace(settings.privacy, **fields))
 
 
-def test_step_shrinks_with_its_age_and_survives_rounding(trainer):
-    settings = with_privacy(replace(SETTINGS, lookahead_depth=3), expected_batch_size=256)
-    sizes = []
-    for age in (0, 3, 36):
+@pytest.mark.parametrize(("depth", "tolerance"), [(3, None), (39, SETTINGS.delay_tolerance)])
+def test_step_shrinks_with_its_age_and_survives_rounding(trainer, depth, tolerance):
+    settings = replace(SETTINGS, lookahead_depth=depth, delay_tolerance=tolerance)
+    settings, sizes = with_privacy(settings, expected_batch_size=256), []
+    for age in (0, depth, 12 * depth):
         request = VisitRequest(WEIGHTS.values, WEIGHTS.grid_step, settings, 0, 0, math.inf, age=age)
         sizes.append(get_change_size(trainer.run_visit(request, PassTimer()).update))
     assert 0.2 * sizes[0] < sizes[1] < 0.35 * sizes[0]

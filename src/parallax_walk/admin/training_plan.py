@@ -167,7 +167,7 @@ def describe_lookahead(settings: TrainingSettings) -> str:
         return f"With lookahead, {gain}."
     return (
         f"One site trains at a time. With training.lookahead_depth=auto, {gain}, for up to that "
-        "many times the visits per hour. Each visit then learns less."
+        "many times the visits per hour. New consortia have that setting."
     )
 
 

@@ -134,14 +134,14 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     reference_note_count: int | None = None
     max_site_weight: float = 4.0
     privacy: PrivacySettings = PrivacySettings()
-    # The upcoming sites that train on an ancestor of the token while they wait. It multiplies the
-    # updates per hour, and is off so that a visit starts from exactly its parent's weights. Set
-    # "auto" when time matters: the depth then rises as the rate falls, and the walk learns plain
-    # text over 20 times as fast. A fixed depth lowers the rate instead.
-    # See journal/lookahead-momentum.md.
+    # The upcoming sites that train on an ancestor of the token while they wait. A new private
+    # consortium gets "auto", whose depth rises as the rate falls. With 0, a visit starts from
+    # exactly its parent's weights. A fixed depth of 256 halves the time of "auto", and is off
+    # because it lowers the rate and so needs over three times the privacy budget. Set it when time
+    # matters more. See journal/lookahead-momentum.md.
     lookahead_depth: LookaheadDepth = 0
-    # The largest sum of the rates of concurrent visits. The depth of "auto" follows from it, and
-    # its default from noise_tolerance.
+    # The largest sum of the rates of concurrent visits. The depth of "auto" and the rate of a
+    # fixed depth follow from it, and its default from noise_tolerance.
     delay_tolerance: float | None = None
 
     def __post_init__(self) -> None:
@@ -179,6 +179,12 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
 
     @property
+    def has_momentum(self) -> bool:
+        """Whether early visits follow `training.momentum`, under the control loop."""
+        is_calibrated = self.privacy.enabled and self.delay_tolerance is not None
+        return self.lookahead_depth == "auto" or (is_calibrated and self.lookahead_depth > 0)
+
+    @property
     def depth_factor(self) -> float:
         """The largest factor on the grid step. A fixed depth lowers it together with the rate."""
         return 1.0 if self.lookahead_depth == "auto" else self.get_age_factor(self.lookahead_depth)
@@ -208,31 +214,37 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def get_lookahead_depth(self, step: int, depth_level: float = 0.0) -> int:
         """Return how many sites may train besides the holder. It never falls as `step` rises.
 
-        A negative `depth_level` of the control loop lowers that of "auto", but not to 0.
+        A negative `depth_level` of the control loop lowers it, but not to 0.
         """
-        if self.lookahead_depth != "auto":
-            return self.lookahead_depth
-        count = self.get_tolerated_visit_count(step)
+        depth = self.lookahead_depth
+        if depth != "auto" and not self.has_momentum:
+            return depth
+        count = self.get_tolerated_visit_count(step) if depth == "auto" else depth + 1
         count = max(min(2, count), count * 2**depth_level)
         return int(min(MAX_LOOKAHEAD_DEPTH, max(0, count - 1)))
 
     def get_tolerated_visit_count(self, step: int) -> float:
         """Return the number of concurrent visits whose rates add up to the delay tolerance."""
         factor = self.get_private_schedule_factor(max(step, self.warmup_steps))
-        # More steps, or a larger batch, move the weights further along the gradient.
-        batch_ratio = max(1.0, self.privacy.expected_batch_size / _CALIBRATED_BATCH_SIZE)
-        visit_rate = self.learning_rate * self.steps_per_visit * batch_ratio
-        # A model that was not measured is assumed to tolerate the learning rate alone.
-        margin = (self.delay_tolerance or self.learning_rate) / visit_rate
         progress = min(1.0, step / _DEPTH_RAMP_STEP_COUNT)
-        margin *= _FIRST_TOLERANCE_SHARE + (1 - _FIRST_TOLERANCE_SHARE) * progress
-        return margin / (LOOKAHEAD_RATE_SHARE * factor)
+        share = _FIRST_TOLERANCE_SHARE + (1 - _FIRST_TOLERANCE_SHARE) * progress
+        return self._get_delay_margin() * share / (LOOKAHEAD_RATE_SHARE * factor)
 
     def get_age_factor(self, age: int) -> float:
         """Return the largest factor on the learning rate for a gradient `age` updates old."""
         if self.lookahead_depth == "auto":
             return 1.0
+        if self.has_momentum:
+            return min(1.0, self._get_delay_margin() / (LOOKAHEAD_RATE_SHARE * (1 + age)))
         return 1 / (1 + age)
+
+    def _get_delay_margin(self) -> float:
+        """Return the delay tolerance in visits at the learning rate."""
+        # More steps, or a larger batch, move the weights further along the gradient.
+        batch_ratio = max(1.0, self.privacy.expected_batch_size / _CALIBRATED_BATCH_SIZE)
+        visit_rate = self.learning_rate * self.steps_per_visit * batch_ratio
+        # A model that was not measured is assumed to tolerate the learning rate alone.
+        return (self.delay_tolerance or self.learning_rate) / visit_rate
 
     def get_planned_step_count(self, note_count: int) -> int:
         if self.reference_note_count is None:

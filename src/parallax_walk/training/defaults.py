@@ -33,7 +33,7 @@ def create_default_training(is_private: bool, noise_tolerance: float | None) -> 
         noise_tolerance=noise_tolerance, privacy=replace(_DEFAULT_PRIVACY, enabled=is_private)
     )
     if is_private:
-        settings = replace(settings, steps_per_visit=1, grid_ratio=1.0)
+        settings = replace(settings, steps_per_visit=1, grid_ratio=1.0, lookahead_depth="auto")
     if noise_tolerance is None:
         return settings
     rate = noise_tolerance * _PLAIN_RATE_SHARE
@@ -45,13 +45,19 @@ def create_default_training(is_private: bool, noise_tolerance: float | None) -> 
 
 
 def change_privacy_mode(settings: TrainingSettings, is_private: bool) -> TrainingSettings:
-    """Return `settings` with the defaults of the new mode in place of those of the old one."""
+    """Return `settings` with the defaults of the new mode in place of those of the old one.
+
+    The depth is kept, except that "auto" ends with privacy.
+    """
     old, new = (
         create_default_training(mode, settings.noise_tolerance)
         for mode in (settings.privacy.enabled, is_private)
     )
     names = [name for name, value in asdict(settings).items() if value == getattr(old, name)]
-    return replace(settings, **{name: getattr(new, name) for name in names})
+    changes = {name: getattr(new, name) for name in names if name != "lookahead_depth"}
+    if not is_private and settings.lookahead_depth == "auto":
+        changes["lookahead_depth"] = 0
+    return replace(settings, **changes)
 
 
 def reset_tuning(settings: TrainingSettings, noise_tolerance: float) -> TrainingSettings:
