@@ -4,6 +4,7 @@ import pytest
 
 from parallax_walk.admin.authority import Authority
 from parallax_walk.admin.changes import create_initial_settings
+from parallax_walk.admin.training_plan import describe_lookahead
 from parallax_walk.errors import ConfigurationError
 from tests.admin.consortia import run_command
 
@@ -39,13 +40,16 @@ def test_init_shows_each_size_of_site_and_a_strict_epsilon_trains(authority):
 
 
 def test_init_sets_the_delay_tolerance_that_an_automatic_depth_follows(authority):
-    assert "training.lookahead_depth=auto" in run_command(*INIT_COMMAND)["lookahead"]
-    run_command("consortium", "set", "training.lookahead_depth=auto")
+    assert "With lookahead" in run_command(*INIT_COMMAND)["lookahead"]
     training = Authority(authority).load_manifest().training
     assert training.delay_tolerance == 5 * training.learning_rate
     assert training.get_lookahead_depth(0) < training.get_lookahead_depth(1000)
+    run_command("consortium", "set", "training.lookahead_depth=0")
+    sequential = Authority(authority).load_manifest().training
+    assert "training.lookahead_depth=auto" in describe_lookahead(sequential)
+    run_command("consortium", "set", "training.privacy.enabled=false")
     with pytest.raises(ConfigurationError, match="auto needs"):
-        run_command("consortium", "set", "training.privacy.enabled=false")
+        run_command("consortium", "set", "training.lookahead_depth=auto")
 
 
 def test_settings_that_cannot_train_are_not_signed(authority):
@@ -74,7 +78,7 @@ def test_calibrate_restores_the_defaults_and_keeps_the_guarantee(authority):
 
 
 def test_defaults_follow_the_privacy_mode_and_given_values_stay(authority):
-    run_command(*INIT_COMMAND, "--set", "training.grid_ratio=2")
+    run_command(*INIT_COMMAND, "--set=training.grid_ratio=2", "--set=training.lookahead_depth=0")
     private = Authority(authority).load_manifest().training
     run_command("consortium", "set", "training.privacy.enabled=false")
     plain = Authority(authority).load_manifest().training

@@ -139,7 +139,9 @@ def remove_link(manifest: Manifest, site_a: str, site_b: str) -> Manifest:
 
 def set_settings(manifest: Manifest, assignments: Sequence[str]) -> Manifest:
     current = get_settings(manifest)
-    is_private = apply_assignments(current, assignments).training.privacy.enabled
+    # "auto" would refuse an assignment that turns privacy off.
+    sequential = replace(current, training=replace(current.training, lookahead_depth=0))
+    is_private = apply_assignments(sequential, assignments).training.privacy.enabled
     training = change_privacy_mode(manifest.training, is_private)
     settings = _apply_with_deadline(current, training, assignments)
     return replace(manifest, **msgspec.structs.asdict(settings))

@@ -24,7 +24,12 @@ WalkOption = Annotated[
     typer.Option("--walk", metavar="KEY=VALUE", help="Overrides a walk setting. Repeatable."),
 ]
 LookaheadOption = Annotated[
-    str, typer.Option(metavar="DEPTH|auto", help="Sets training.lookahead_depth.")
+    str | None,
+    typer.Option(
+        metavar="DEPTH|auto",
+        help="Sets training.lookahead_depth.",
+        show_default="auto for a private scenario, otherwise 0",
+    ),
 ]
 
 
@@ -38,7 +43,9 @@ def parse_overrides(assignments: list[str] | None) -> dict[str, str]:
     return overrides
 
 
-def parse_lookahead_depth(text: str) -> "LookaheadDepth":
+def parse_lookahead_depth(text: str | None, is_private: bool = False) -> "LookaheadDepth":
+    if text is None:
+        return "auto" if is_private else 0
     if text == "auto":
         return "auto"
     try:
@@ -85,7 +92,7 @@ def run_bench_command(
         bool, typer.Option("--keep-state", help="Keep the sites' directories in the output.")
     ] = False,
     walk: WalkOption = None,
-    lookahead_depth: LookaheadOption = "0",
+    lookahead_depth: LookaheadOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Run a scenario on one process per site. Exit 0 only if every promise held."""
@@ -96,7 +103,7 @@ def run_bench_command(
     from parallax_walk.testbed.scenario import load_scenario
 
     scenario = load_scenario(scenario_path, duration_s)
-    depth = parse_lookahead_depth(lookahead_depth)
+    depth = parse_lookahead_depth(lookahead_depth, scenario.private)
     options = ClusterOptions(walk_overrides=parse_overrides(walk), lookahead_depth=depth)
     report = uvloop.run(run_bench(scenario, output_directory, options, keep_state, print_progress))
     print_report_and_exit(report, as_json)

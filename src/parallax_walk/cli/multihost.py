@@ -27,7 +27,7 @@ def prepare_directory(
     scenario_path: ScenarioArgument,
     directory: DirectoryArgument,
     walk: WalkOption = None,
-    lookahead_depth: LookaheadOption = "0",
+    lookahead_depth: LookaheadOption = None,
 ) -> None:
     """Enrol the scenario's sites in a directory, to be copied to every machine."""
     from parallax_walk.testbed.cluster.consortium import create_walk_settings, enrol_sites
@@ -40,7 +40,8 @@ def prepare_directory(
             "pass them to `parallax multihost merge --faults`"
         )
     settings = create_walk_settings(scenario, parse_overrides(walk))
-    enrol_sites(scenario, directory, settings, parse_lookahead_depth(lookahead_depth))
+    depth = parse_lookahead_depth(lookahead_depth, scenario.private)
+    enrol_sites(scenario, directory, settings, depth)
 
 
 @multihost_app.command("run")

@@ -71,7 +71,6 @@ def enrol_sites(
 
         noise_tolerance = measure_noise_tolerance(load_model(model))
         training = create_training_settings(scenario, noise_tolerance)
-        training = replace(training, lookahead_depth="auto")
     manifest = create_local_consortium(directory, sites, links, model, training, walk)
     (directory / SCENARIO_FILE_NAME).write_bytes(msgspec.json.encode(scenario))
     return manifest

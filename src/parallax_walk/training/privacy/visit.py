@@ -140,7 +140,7 @@ class PrivateTrainer:
         if not request.is_loaded:
             self._model.load_values(request.values, request.grid_step)
         rate = plan.size.rate * step_size.get_rate_factor(
-            settings, self._count_parameters(), request.step, plan.site.signal, request.age
+            settings, self._count_parameters(), request.step, plan.site.signal, rule.rate_age
         )
         rate, threshold = rate * rule.rate_share, rule.damping_threshold
         planned_count = count_planned_steps(settings, self._notes)
