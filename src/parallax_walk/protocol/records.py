@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Annotated, Any, NamedTuple
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import replace
 
 from parallax_walk.protocol import record_format_1
 from parallax_walk.protocol.extensible import Extensible, append_unknown_fields, find_unknown_fields
@@ -267,9 +268,17 @@ class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):  # typ
         """Return a record of the current format that has `changes` and keeps unknown fields."""
         unknown_fields = {}
         if self.format_version > 1:
-            parts, untyped = _PARTS_DECODER.decode(self.data), msgspec.msgpack.decode(self.data)
-            unknown_fields = dict(find_unknown_fields(parts, untyped))
-        return _encode_record(self.get_fields() | changes, unknown_fields)
+            parts = _PARTS_DECODER.decode(self.data)
+            if msgspec.msgpack.encode(parts) != self.data:
+                unknown_fields = dict(find_unknown_fields(parts, msgspec.msgpack.decode(self.data)))
+            else:
+                # The token waits for this, and most records have no unknown field.
+                header = replace(parts[1], **_pop_header_fields(changes))
+                return _encode_record(header, replace(parts[2], **changes), {})
+        fields = self.get_fields() | changes
+        return _encode_record(
+            Header(**_pop_header_fields(fields)), Payload(**fields), unknown_fields
+        )
 
     def create_version(self, walk_time_ms: int) -> Version:
         return Version(
@@ -386,19 +395,26 @@ def compute_hash(data: bytes) -> bytes:
 
 
 _EMPTY_HASH = compute_hash(b"")
+_HEADER_FIELD_NAMES = frozenset(Header.__struct_fields__)
 _FIELD_NAMES = Header.__struct_fields__ + Payload.__struct_fields__
 _PARTS_DECODER = msgspec.msgpack.Decoder(tuple[int, Header, Payload])
 
 
 def create_record(**fields: Any) -> Record:
     """Return the record with `fields`, which are those of `Header` and `Payload`."""
-    return _encode_record(fields, {})
+    return _encode_record(Header(**_pop_header_fields(fields)), Payload(**fields), {})
 
 
-def _encode_record(fields: dict[str, Any], unknown_fields: Mapping[Hashable, list[Any]]) -> Record:
-    header = Header(**{name: fields.pop(name) for name in Header.__struct_fields__ & fields.keys()})
-    parts = RECORD_FORMAT_VERSION, header, Payload(**fields)
-    return Record(msgspec.msgpack.encode(append_unknown_fields(parts, unknown_fields)))
+def _pop_header_fields(fields: dict[str, Any]) -> dict[str, Any]:
+    return {name: fields.pop(name) for name in _HEADER_FIELD_NAMES.intersection(fields)}
+
+
+def _encode_record(
+    header: Header, payload: Payload, unknown_fields: Mapping[Hashable, list[Any]]
+) -> Record:
+    parts = RECORD_FORMAT_VERSION, header, payload
+    extended = append_unknown_fields(parts, unknown_fields) if unknown_fields else parts
+    return Record(msgspec.msgpack.encode(extended))
 
 
 @lru_cache(DECODED_RECORD_CACHE_SIZE)
