@@ -9,7 +9,7 @@ from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.engine.visits.region_mixing import plan_tour_run_length
 from parallax_walk.walk.bounds import get_max_gap_updates
-from parallax_walk.walk.policies import iterate_holders, repair_walk
+from parallax_walk.walk.policies import get_distance, iterate_holders, repair_walk
 from parallax_walk.walk.state import ROUTE_LENGTH, Tour, WalkState, add_steps, encode_walk_state
 from parallax_walk.walk.tour import ROUNDS_PER_TOUR, TourOrders, draw_tour, plan_tours
 from parallax_walk.walk.view import Edge
@@ -119,23 +119,38 @@ def test_state_of_600_sites_with_unequal_positions_is_below_a_kilobyte():
     assert len(encode_walk_state(replace(state, slowdown_levels=levels))) < 1000
 
 
+@pytest.mark.parametrize("policy", ["sweep", "simple"])
+@pytest.mark.parametrize("seed", range(3))
+def test_distance_is_the_first_index_among_the_holders(policy, seed):
+    random, view = Random(seed), create_view([25, 20], seed)
+    orders, state = TourOrders(view), WalkState()
+    for turn in range(200):
+        live = remove_sites(view, random.sample(range(45), random.randrange(8)))
+        state = advance_tour(state, live, orders, policy, run_length=2.0 + 6 * (turn // 60))
+        live = remove_sites(view, random.sample(range(45), random.randrange(8)))
+        horizon = 2 * len(live.trainable) + ROUTE_LENGTH
+        holders = list(islice(iterate_holders(state, live, policy, orders), horizon))
+        expected = [holders.index(site) if site in holders else None for site in range(45)]
+        assert [get_distance(state, live, policy, orders, site) for site in range(45)] == expected
+
+
 @pytest.mark.parametrize(
-    ("mixing", "depth", "interval_s", "expected"),
+    ("mixing", "setting", "depth", "interval_s", "expected"),
     [
-        ("adaptive", 75, 0.3, 1.1),
-        ("adaptive", 320, 0.04, 5),
-        ("adaptive", 17, 0.001, 3),
-        ("adaptive", 320, 0.001, 32),
-        ("adaptive", 320, 0, 6),
-        ("alternate", 320, 0.001, 1),
+        ("adaptive", "auto", 75, 0.3, 1.1),
+        ("adaptive", "auto", 320, 0.04, 5),
+        ("adaptive", "auto", 17, 0.001, 3),
+        ("adaptive", "auto", 320, 0.001, 32),
+        ("adaptive", "auto", 23, 0, 4),
+        ("adaptive", 119, 119, 0.3, 20),
+        ("alternate", "auto", 320, 0.001, 1),
     ],
 )
-def test_runs_are_as_short_as_the_rate_allows(mixing, depth, interval_s, expected):
+def test_runs_are_as_short_as_the_rate_allows(mixing, setting, depth, interval_s, expected):
     manifest = SimpleNamespace(
         walk=WalkSettings(region_mixing=mixing),
-        training=TrainingSettings(),
+        training=TrainingSettings(lookahead_depth=setting),
         model=SimpleNamespace(parameter_count=1000),
     )
-    view, parent = create_view([20] * 6), SimpleNamespace(update_count=0)
-    length = plan_tour_run_length(manifest, TourOrders(view), parent, depth, interval_s)
-    assert length == pytest.approx(expected)
+    orders = TourOrders(create_view([20] * 6))
+    assert plan_tour_run_length(manifest, orders, 0, depth, interval_s) == pytest.approx(expected)

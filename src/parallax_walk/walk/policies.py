@@ -3,7 +3,7 @@
 from bisect import bisect
 from collections.abc import Iterator
 from dataclasses import replace
-from itertools import count
+from itertools import count, islice
 from random import Random
 
 from parallax_walk.config.manifest import Policy
@@ -122,6 +122,26 @@ def iterate_holders(
         )
 
 
+def get_distance(
+    state: WalkState, view: NetworkView, policy: Policy, orders: TourOrders, site: int
+) -> int | None:
+    """Return the first index of `site` in `iterate_holders`, or None if it is beyond two rounds."""
+    if site not in view.trainable and site not in state.route[:1]:
+        return None
+    if policy != "sweep" or not state.tours or not state.route or site in state.route:
+        holders = iterate_holders(state, view, policy, orders)
+        turns = enumerate(islice(holders, 2 * len(view.trainable) + ROUTE_LENGTH))
+        return next((distance for distance, holder in turns if holder == site), None)
+    distance = 1 + sum(map(view.trainable.__contains__, state.route[1:]))
+    trainable_mask, walk_round = create_site_mask(view.trainable), state.route_rounds[-1]
+    pending, previous = trainable_mask & ~state.planned, state.route[-1] if state.planned else None
+    if not pending >> site & 1:
+        distance += pending.bit_count()
+        pending, previous, walk_round = trainable_mask, None, walk_round + 1
+    order = orders.get_order(get_tour(state, walk_round))
+    return distance + order.count_pending_before(site, pending, previous)
+
+
 def _iterate_turns(
     state: WalkState,
     view: NetworkView,
@@ -136,7 +156,7 @@ def _iterate_turns(
     for walk_round in count(first_round):
         if policy == "sweep":
             tour, previous = get_tour(state, walk_round), source if planned else None
-            yield from orders.iterate_pending(tour, trainable_mask & ~planned, previous)
+            yield from orders.get_order(tour).iterate_pending(trainable_mask & ~planned, previous)
             planned = 0
         else:
             random = Random(get_tour(state, walk_round).seed << 64 | walk_round)

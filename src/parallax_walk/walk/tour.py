@@ -7,6 +7,7 @@ time. journal/tour.md has the alternatives.
 import dataclasses
 from collections.abc import Iterator
 from functools import cached_property, lru_cache
+from itertools import accumulate, chain, islice
 from random import Random
 from statistics import fmean
 
@@ -23,12 +24,39 @@ MAX_RUN_LENGTH_RATIO = 1.6
 DELAY_SAMPLE_SIZE = 64
 
 
+class TourOrder:
+    """A drawn tour. Each `pending` is a mask of sites, which are taken once around the tour.
+
+    They start after the site `previous`, or at the first index if that is None.
+    """
+
+    def __init__(self, sites: tuple[int, ...]) -> None:
+        self._sites = sites
+        self.indexes = {site: index for index, site in enumerate(sites)}
+        # Item i is the mask of the first i sites.
+        self._prefixes = [0, *accumulate(1 << site for site in sites)]
+
+    def iterate_pending(self, pending: int, previous: int | None) -> Iterator[int]:
+        start, sites = self._get_start_index(previous), self._sites
+        rotated = chain(islice(sites, start, None), islice(sites, start))
+        return (site for site in rotated if pending >> site & 1)
+
+    def count_pending_before(self, site: int, pending: int, previous: int | None) -> int:
+        start, index = self._get_start_index(previous), self.indexes[site]
+        between = self._prefixes[start] ^ self._prefixes[index]
+        return (pending & (between if start <= index else ~between)).bit_count()
+
+    def _get_start_index(self, previous: int | None) -> int:
+        return 0 if previous is None else self.indexes.get(previous, -1) + 1
+
+
 class TourOrders:
     """The tours of one manifest's `static_view`."""
 
     def __init__(self, static_view: NetworkView) -> None:
         self.static_view = static_view
-        self._indexes: dict[Tour, dict[int, int]] = {}
+        self.region_count = len(set(static_view.regions))
+        self._orders: dict[Tour, TourOrder] = {}
 
     @cached_property
     def link_delays_s(self) -> tuple[float, float]:
@@ -40,20 +68,11 @@ class TourOrders:
                 delays[view.regions[site] != view.regions[neighbor]].append(delay_s)
         return fmean(delays[0] or [0]), fmean(delays[1] or [0])
 
-    def get_indexes(self, tour: Tour) -> dict[int, int]:
-        """Return the index of each member on `tour`, in that order."""
-        if tour not in self._indexes:
-            newest = list(self._indexes.items())[-1:]
-            indexes = {site: index for index, site in enumerate(draw_tour(self.static_view, tour))}
-            self._indexes = dict([*newest, (tour, indexes)])
-        return self._indexes[tour]
-
-    def iterate_pending(self, tour: Tour, pending: int, previous: int | None) -> Iterator[int]:
-        """Yield the sites in the mask `pending`, once around `tour` from the site `previous`."""
-        indexes = self.get_indexes(tour)
-        order = list(indexes)
-        start = -1 if previous is None else indexes.get(previous, -1)
-        return (site for site in order[start + 1 :] + order[: start + 1] if pending >> site & 1)
+    def get_order(self, tour: Tour) -> TourOrder:
+        if tour not in self._orders:
+            newest = list(self._orders.items())[-1:]
+            self._orders = dict([*newest, (tour, TourOrder(draw_tour(self.static_view, tour)))])
+        return self._orders[tour]
 
 
 def get_tour(state: WalkState, walk_round: int) -> Tour:

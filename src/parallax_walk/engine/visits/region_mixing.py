@@ -14,6 +14,7 @@ from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.training.privacy.step_size import get_schedule_factor
 from parallax_walk.walk.region_skew import (
     MAX_RUN_LENGTH,
+    RUN_RATE_PRODUCT,
     RunLimits,
     add_agreement,
     compute_run_limits,
@@ -46,25 +47,24 @@ def plan_run_limits(
 
 
 def plan_tour_run_length(
-    manifest: Manifest, orders: TourOrders, parent: Record, depth: int, interval_s: float
+    manifest: Manifest, orders: TourOrders, step: int, depth: int, interval_s: float
 ) -> float:
     """Return the run length for differing regions, or the shortest with which the token keeps up.
 
     No holder sees the previous update under lookahead, so `adaptive` takes the regions to differ.
-    `interval_s` is the expected time between updates, or 0 if it is unknown.
+    `interval_s` is the least time between updates around `step`, or 0 if it is unknown.
     """
-    mixing, factor = manifest.walk.region_mixing, _get_rate_factor(manifest, parent.update_count)
+    mixing, factor = manifest.walk.region_mixing, _get_rate_factor(manifest, step)
     if mixing == "alternate":
         return 1.0
     run_length = MAX_RUN_LENGTH if mixing == "local" else get_skewed_run_length(factor)
     # The visits that run at once still cover every region.
-    max_length = min((depth + 1) / len(set(orders.static_view.regions)), MAX_TOUR_RUN_LENGTH)
-    if not interval_s:
-        # Only a deep walk is likely to be limited by its handoffs.
-        return MAX_RUN_LENGTH if max_length >= MAX_RUN_LENGTH else run_length
+    max_length = min((depth + 1) / orders.region_count, MAX_TOUR_RUN_LENGTH)
     inner_s, outer_s = orders.link_delays_s
-    free_s = max(MAX_HANDOFF_SHARE * interval_s - inner_s, 1e-6)
-    return max(run_length, min(outer_s / free_s, max_length))
+    needed_length = outer_s / max(MAX_HANDOFF_SHARE * interval_s - inner_s, 1e-6)
+    # A fixed depth lowers the rate, which permits runs that much longer.
+    harmless_length = RUN_RATE_PRODUCT / min(factor, manifest.training.get_age_factor(depth))
+    return max(run_length, min(max(needed_length, harmless_length), max_length))
 
 
 def _get_rate_factor(manifest: Manifest, step: int) -> float:

@@ -1,7 +1,6 @@
 """Who has a turn when, and when each site starts its visit, as of one entry."""
 
 import dataclasses
-from collections.abc import Iterator
 from itertools import islice
 
 from parallax_walk.engine.context import Context
@@ -11,13 +10,15 @@ from parallax_walk.protocol.records import Entry, Record
 from parallax_walk.walk import slowdowns
 from parallax_walk.walk.bounds import get_max_start_age
 from parallax_walk.walk.penalties import find_exclusions
-from parallax_walk.walk.policies import iterate_holders, repair_walk
-from parallax_walk.walk.state import ROUTE_LENGTH, Tour, WalkState, decode_walk_state
+from parallax_walk.walk.policies import get_distance, iterate_holders, repair_walk
+from parallax_walk.walk.state import Tour, WalkState, decode_walk_state
 from parallax_walk.walk.tour import get_tour, plan_tours
 from parallax_walk.walk.view import NetworkView
 
 # A new walk starts at most this many visits at once, and doubles them with each turnaround.
 MAX_INITIAL_DEPTH = 64
+# The estimate of a typical visit has forgotten a slow first one after this many updates.
+MIN_TIMED_VISIT_COUNT = 16
 
 
 class Schedule:
@@ -32,9 +33,7 @@ class Schedule:
         self._topology_view = context.topology.get_view()
         # In this view, the sites that are off the route are not trainable.
         self.view = self._exclude_sites(self._topology_view, self.walk)
-        horizon = 2 * len(self.view.trainable) + ROUTE_LENGTH
-        self._holders = enumerate(islice(self._iterate_holders(), horizon))
-        self._distances: dict[int, int] = {}
+        self._distances: dict[int, int | None] = {}
 
     @property
     def turnaround_s(self) -> float:
@@ -88,14 +87,15 @@ class Schedule:
 
     def list_upcoming(self, count: int) -> list[int]:
         """Return up to `count` sites by distance. Without lookahead, only the route is known."""
-        return list(islice(self._iterate_holders(), count))
+        policy, orders = self._context.manifest.walk.policy, self._context.tour_orders
+        return list(islice(iterate_holders(self.walk, self.view, policy, orders), count))
 
     def get_distance(self, site: int) -> int | None:
         """Return None if `site` is not trainable, or has no turn within two rounds."""
-        if site in self.view.trainable or site in self.walk.route[:1]:
-            while site not in self._distances and (item := next(self._holders, None)):
-                self._distances.setdefault(item[1], item[0])
-        return self._distances.get(site)
+        if site not in self._distances:
+            policy, orders = self._context.manifest.walk.policy, self._context.tour_orders
+            self._distances[site] = get_distance(self.walk, self.view, policy, orders, site)
+        return self._distances[site]
 
     def get_tour_index(self, site: int) -> int:
         """Return the index of `site` on the tour of its next turn, or 0 if it is on none."""
@@ -106,7 +106,7 @@ class Schedule:
             walk_round = walk.route_rounds[walk.route.index(site)]
         else:
             walk_round = walk.route_rounds[-1] + (walk.planned >> site & 1)
-        return self._context.tour_orders.get_indexes(get_tour(walk, walk_round)).get(site, 0)
+        return self._context.tour_orders.get_order(get_tour(walk, walk_round)).indexes.get(site, 0)
 
     def get_start_distance(self, site: int) -> int:
         """Return the distance of `site` in the record on whose weights it should train."""
@@ -119,8 +119,7 @@ class Schedule:
         limits, orders = None, None
         tours: tuple[Tour, ...] = ()
         if self.has_lookahead:
-            orders, interval_s = context.tour_orders, self.interval_s
-            length = plan_tour_run_length(manifest, orders, parent, self.depth, interval_s)
+            orders, length = context.tour_orders, self._plan_run_length(walk)
             # Each step of the baseline policies is drawn anew from the one seed.
             if policy == "sweep" or not (tours := walk.tours):
                 tours = plan_tours(walk, len(manifest.sites), length, 2 * self.depth, parent.hash)
@@ -131,9 +130,23 @@ class Schedule:
             walk, view, context.site, policy, size, parent.hash, ends_turn, limits, orders
         )
 
-    def _iterate_holders(self) -> Iterator[int]:
-        policy, orders = self._context.manifest.walk.policy, self._context.tour_orders
-        return iterate_holders(self.walk, self.view, policy, orders)
+    def _plan_run_length(self, walk: WalkState) -> float:
+        """Return the run length for the middle of the next round.
+
+        It ignores the initial depth and the turnaround, which change quickly at the start and
+        under load. A new tour would then shorten the runs, and slow the token further.
+        """
+        context, record = self._context, self.record
+        count = len(context.topology.static_view.members)
+        remaining_count = max(0, count - walk.planned.bit_count()) if walk.tours else 0
+        step = record.update_count + remaining_count + count // 2
+        depth = context.manifest.training.get_lookahead_depth(step, record.depth_level)
+        depth = self.pace.limit_depth(min(depth, count - 1))
+        is_timed = record.update_count >= MIN_TIMED_VISIT_COUNT
+        interval_s = max(
+            self.pace.interval_s, is_timed * record.typical_visit_ms / 1000 / (depth + 1)
+        )
+        return plan_tour_run_length(context.manifest, context.tour_orders, step, depth, interval_s)
 
     def _find_exclusions(self, view: NetworkView, walk: WalkState) -> dict[int, int]:
         is_running = self._context.topology.is_running
