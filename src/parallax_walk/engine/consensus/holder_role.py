@@ -60,6 +60,11 @@ class HolderRole:
     def is_busy(self) -> bool:
         return self._turn is not None
 
+    @property
+    def can_append_at_once(self) -> bool:
+        """Whether the token has just arrived, and the visit for its turn has ended."""
+        return self._lookahead.has_result and holder.can_take_token(self._replica.state)
+
     def poll(self) -> None:
         replica, now = self._replica, self._context.get_time()
         if self._turn is not None and not holder.has_token(replica.state):
@@ -98,6 +103,7 @@ class HolderRole:
             self._resign(turn, "commits are stalled")
         elif self._reservations.is_record_due(turn.parent, now - turn.received_at):
             self._name_reservation_batch(turn)
+        turn.log_early_visit()
 
     def skip_visit(self) -> None:
         """Abandon a running visit and hand the token on."""
@@ -165,7 +171,8 @@ class HolderRole:
         update = handoff.update
         if isinstance(update, CachedWeights):
             self._weights.add(update)
-        self._proposer.propose(ProposeChild(handoff.entry), handoff.route, update)
+        event = ProposeChild(handoff.entry)
+        self._proposer.propose(event, handoff.route, update, on_sent=turn.log_early_visit)
 
     def _name_reservation_batch(self, turn: Turn) -> None:
         """Continue `turn` on a child of its parent that differs only in the batch."""

@@ -1,6 +1,6 @@
 """Sending this site's proposal, and repeating it until it is committed or superseded."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
@@ -42,6 +42,7 @@ class Proposer:
         event: ProposeChild | ProposeElected,
         route: Sequence[int],
         update: ChildWeights | None = None,
+        on_sent: Callable[[], None] = lambda: None,
     ) -> None:
         """Send the proposal that `event` gives, without waiting for it to be stored."""
         proposal = self._replica.apply_input(event).proposal
@@ -51,6 +52,7 @@ class Proposer:
             self._send_record(proposal, update, is_elected=isinstance(event, ProposeElected))
         else:
             self.sender.send_proposal(Propose(proposal, is_repeat=False), route, update)
+        on_sent()
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0
         self._reachable = context.topology.get_view().reachable
         context.log_event(

@@ -21,11 +21,11 @@ from parallax_walk.engine.visits.update_job import check_result
 from parallax_walk.errors import MachineFaultError, ParallaxError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.forks import is_ancestor
-from parallax_walk.protocol.records import Ancestor, Record
+from parallax_walk.protocol.records import Ancestor, Entry, Record
 from parallax_walk.training.depth_control import Origin
 from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.walk.bounds import get_max_delay_updates
-from parallax_walk.walk.state import get_data_position
+from parallax_walk.walk.state import ROUTE_LENGTH, get_data_position
 
 # A result is dropped once the token has stood still for this many visit deadlines, so that a
 # stalled walk does not later release an update from notes that have been amended since.
@@ -58,6 +58,7 @@ class Lookahead:
         # The visit whose record is not known to be committed, and that record.
         self._proposed: tuple[EarlyVisit, Record] | None = None
         self._schedule: Schedule | None = None
+        self._prepared_key: object = None
         # A private visit spends budget, so a walk that makes no progress gets only one.
         self._started_at_step: int | None = None
         # Since when the site has been able to start its next visit, and so to wait for weights.
@@ -69,6 +70,11 @@ class Lookahead:
     def has_result(self) -> bool:
         return self._visit is not None and self._visit.result is not None
 
+    def get_schedule(self, entry: Entry) -> Schedule:
+        if self._schedule is None or not self._schedule.is_current(entry.record):
+            self._schedule = Schedule(self._context, entry)
+        return self._schedule
+
     def poll(self) -> None:
         context, chain = self._context, self._replica.latest.chain
         if self._visit is None and not self._has_lookahead(chain.tail):
@@ -76,16 +82,18 @@ class Lookahead:
             return
         if chain.tail.next_holder == context.holder:
             return
-        schedule = self._get_schedule(chain)
+        schedule = self.get_schedule(chain.entries[-1])
         self._drop_unusable_visit(chain, schedule, is_holder=False)
         if self._visit is None and self._may_start_visit(chain.tail):
             self._start_visit(chain, schedule)
         elif self._visit is None:
             self.idle_since = math.inf
+        elif self.has_result:
+            self._prepare_turn(schedule)
 
     def require_visit(self, chain: Chain) -> EarlyVisit | None:
         """Return the holder's visit, which starts now if need be, or None if it cannot."""
-        schedule = self._get_schedule(chain)
+        schedule = self.get_schedule(chain.entries[-1])
         self._drop_unusable_visit(chain, schedule, is_holder=True)
         if self._visit is None and self._context.host.trainer.is_ready():
             self._start_visit(chain, schedule)
@@ -114,10 +122,16 @@ class Lookahead:
     def _has_lookahead(self, tail: Record) -> bool:
         return self._context.manifest.training.get_lookahead_depth(tail.update_count) > 0
 
-    def _get_schedule(self, chain: Chain) -> Schedule:
-        if self._schedule is None or not self._schedule.is_current(chain.tail):
-            self._schedule = Schedule(self._context, chain.entries[-1])
-        return self._schedule
+    def _prepare_turn(self, schedule: Schedule) -> None:
+        """Draw the tours and find the path for the handoff, so that the token waits for neither."""
+        context = self._context
+        key = schedule.walk.tours, context.topology.get_view().edges, self._started_at_step
+        if key != self._prepared_key and (distance := schedule.get_distance(context.site)):
+            self._prepared_key = key
+            for successor in schedule.list_upcoming(distance + ROUTE_LENGTH + 1)[distance + 1 :][
+                :1
+            ]:
+                context.network.get_path(successor, 0)
 
     def _get_due_step(self, tail: Record) -> int:
         return tail.step + get_max_delay_updates(len(self._context.manifest.sites))

@@ -28,7 +28,6 @@ from parallax_walk.engine.visits.outcome import (
 from parallax_walk.engine.visits.pass_time import can_start_in_time
 from parallax_walk.engine.visits.record_builder import RecordBuilder
 from parallax_walk.engine.visits.region_mixing import AgreementMeter
-from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.visits.update_job import UpdateJob, check_result
 from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.engine.weights.store import WeightStore
@@ -91,7 +90,7 @@ class Turn:
         )
         self._on_outcome = on_outcome
         self.parent = entry.record
-        self._schedule = Schedule(context, entry)
+        self._schedule = lookahead.get_schedule(entry)
         self.walk = self._schedule.walk
         self._parent_time, self.received_at = parent_time, context.get_time()
         self.delays = DelayMeter(context, self._schedule, self.received_at - parent_time)
@@ -162,6 +161,11 @@ class Turn:
         if self._is_working and self._outcome is None:
             self._cancel_job()
             self._outcome = Outcome(Kind.SKIP)
+
+    def log_early_visit(self) -> None:
+        """Call this in each poll, but after sending a token that is ready."""
+        if self._early_turn.has_visit and not self._is_visit_logged:
+            self._log_visit()
 
     def end(self) -> None:
         self._is_ended = True
@@ -255,8 +259,6 @@ class Turn:
         if not is_linear_hash(get_linear_hash(self.parent)):
             self._weights.require_tail("token", chain, TOKEN_PRIORITY)
         self._outcome = self._early_turn.choose_outcome(chain)
-        if self._early_turn.has_visit and not self._is_visit_logged:
-            self._log_visit()
 
     def _create_job(self, base: CachedWeights) -> UpdateJob:
         self._is_working, self._job_started_at = True, self._context.get_time()
