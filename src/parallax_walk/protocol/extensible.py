@@ -17,10 +17,6 @@ class Extensible(msgspec.Struct, frozen=True, array_like=True):
         """A value in a child keeps the unknown fields of the parent's value with this identity."""
         return self
 
-    def count_encoded_fields(self) -> int:
-        """A record leaves out any further fields, which must have their defaults."""
-        return len(self.__struct_fields__)
-
 
 def find_unknown_fields(value: Any, untyped: Any) -> Iterator[tuple[Hashable, list[Any]]]:
     """Yield identities within `value`, each with the further fields that `untyped` has for it.
@@ -40,9 +36,7 @@ def append_unknown_fields(value: Any, unknown_fields: Mapping[Hashable, list[Any
     """Return `value` for encoding, with `unknown_fields` appended by identity."""
     if isinstance(value, Extensible):
         known_fields = append_unknown_fields(msgspec.structs.astuple(value), unknown_fields)
-        if appended := unknown_fields.get(value.get_identity()):
-            return [*known_fields, *appended]
-        return known_fields[: value.count_encoded_fields()]
+        return [*known_fields, *unknown_fields.get(value.get_identity(), ())]
     if isinstance(value, tuple):
         return [append_unknown_fields(item, unknown_fields) for item in value]
     return value
