@@ -10,7 +10,7 @@ from parallax_walk.overlay.link_messages import (
 )
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.records import Ancestor, Kind, Payload, Record, Visit, compute_hash
-from parallax_walk.protocol.versions import FIRST_RUN, HeldVersion, Review, Version
+from parallax_walk.protocol.versions import HeldVersion, Review, Version
 from tests.protocol.chains import create_started_chain
 
 RECORD = create_started_chain(2).tail.replace_fields(visit=Visit(1, 2, 3, 0.5, None, 1.5))
@@ -41,8 +41,7 @@ def create_record_of_later_release():
     _, header, payload = parts
     values = get_extensible_values(header, payload)
     for name, value in values.items():
-        # A record leaves out a first run only where no field follows it.
-        value += [FIRST_RUN, name] if name in ("staged", "published") else [name]
+        value.append(name)
     return record, Record(msgspec.msgpack.encode(parts))
 
 

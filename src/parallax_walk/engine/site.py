@@ -185,6 +185,9 @@ class SiteEngine:
 
     def receive_frame(self, neighbor: int, frame: bytes) -> None:
         self.context.network.receive_frame(neighbor, frame)
+        if self._is_poll_requested and self._holder.can_append_at_once:
+            # A scheduled poll would follow all other input, such as the token's diff.
+            self._poll()
 
     def set_link_state(self, neighbor: int, is_up: bool) -> None:
         self.context.congestion.reset_link(neighbor)
@@ -211,7 +214,9 @@ class SiteEngine:
     def request_poll(self) -> None:
         if not self._is_poll_requested:
             self._is_poll_requested = True
-            self._host.clock.call_later(0, self._poll)
+            self._host.clock.call_later(
+                0, lambda: self._poll() if self._is_poll_requested else None
+            )
 
     def _poll(self) -> None:
         self._is_poll_requested = False

@@ -73,10 +73,6 @@ class Version(Extensible, frozen=True):
     def get_identity(self) -> Hashable:
         return Version, self.step, self.weights_hash
 
-    def count_encoded_fields(self) -> int:
-        """Records name several versions each, and those of a first run need not name it."""
-        return self.__struct_fields__.index("run") + (self.run != FIRST_RUN)
-
 
 class HoldCause(StrEnum):
     WORSE_THAN_BEST = "worse_than_best"
