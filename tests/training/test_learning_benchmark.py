@@ -60,10 +60,11 @@ def test_short_walk_is_scored_charged_and_reported(corpora_directory, tmp_path, 
         assert sum(last["loss"]) < sum(first["loss"])
 
 
-def test_cohorts_learn_with_the_shipped_rule(corpora_directory, monkeypatch):
+@pytest.mark.parametrize("options", ["sites=16", "depth=15 screen=1 run_share=1 rounding_share=1"])
+def test_cohorts_learn_with_the_shipped_rule(corpora_directory, monkeypatch, options):
     monkeypatch.setattr(problem, "NOISE_POOL_SIZE", 1 << 16)
     monkeypatch.setattr(measurement, "SCORE_INTERVALS", (4, 4))
-    [run] = arm.parse_arms("system=auto model=test sites=16 visits=40 rows=2")
+    [run] = arm.parse_arms(f"system=auto model=test visits=40 rows=2 {options}")
     first, *_, last = measurement.generate_lines(run, corpora_directory)
     assert last["turnarounds"] < last["visits"] / 4
     assert sum(last["loss"]) < sum(first["loss"])

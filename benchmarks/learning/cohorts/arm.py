@@ -21,6 +21,11 @@ class Arm(NamedTuple):
     run_length: int = 1
     # The first laps, in which the regions take turns whatever `run_length` is.
     mixed_laps: int = 0
+    # If set, the tours are the product's, with runs of this share of the depth over the regions.
+    # The product has 0.42 with long visits, and up to 1 with short ones. It needs 600 sites.
+    run_share: float = 0.0
+    # For labels: whether a forward pass selects the rows whose gradients are computed.
+    screen: int = 0
     # The cohorts in progress. 1 is a barrier.
     cohorts: int = 4
     # `training.privacy.sparsity`, or 0 for its default.
@@ -30,10 +35,11 @@ class Arm(NamedTuple):
     # The sum of the concurrent visits' rates, in learning rates. 0 selects the default of "auto".
     margin: float = 0.0
 
-    # For "auto": whether the control loop is off, and the multiple of the grid step to which the
-    # starting weights are rounded.
+    # For "auto": whether the control loop is off, and a fixed `training.lookahead_depth`.
     open_loop: int = 0
-    coarsening: int = 1
+    depth: int = 0
+    # The starting weights are rounded with the error variance of this share of `depth` updates.
+    rounding_share: float = 0.0
 
     # For "prototype" and "fedadam". A round of FedAdam starts `min_depth` visits.
     min_depth: int = 1

@@ -35,6 +35,9 @@ MICRO_BATCH_ROW_COUNT = 32
 DIRECTION_BATCH_SIZE = 1 << 22
 # A visit's noise is a window of this many Gaussian values, at a random offset.
 NOISE_POOL_SIZE = 1 << 24
+# With `screen`, a row with less error than this is computed with a proportional probability, of at
+# least the second value, and weighted by its inverse. That nearly halves the time for labels.
+SCREENED_ERROR, MIN_ROW_SHARE = clipping.FULL_ERROR / 4, 0.02
 # Exports are on a grid of this share of the learning rate.
 EXPORT_GRID_RATIO = 1 / 4096
 
@@ -88,18 +91,16 @@ class Problem:
         if arm.system == "auto":
             rate = arm.rate * self.training.learning_rate
             tolerance = arm.margin * rate or arm.rate * self.training.delay_tolerance
-            self.training = replace(
-                self.training, lookahead_depth="auto", learning_rate=rate, delay_tolerance=tolerance
-            )
+            self.training = replace(self.training, learning_rate=rate, delay_tolerance=tolerance)
         privacy = replace(self.training.privacy, sparsity=arm.sparsity or None)
-        self.training = replace(self.training, privacy=privacy)
+        self.training = replace(self.training, privacy=privacy, lookahead_depth=arm.depth or "auto")
         self._model = pin_model(str(directory / "model"), dtype=dtype, seed=arm.seed)
         self.spec = self._model.spec
         self._topic_rows = torch.load(directory / f"{arm.task}.pt")
         topics = load_largest_topics(arm, corpora_directory)
         self._scorer = Scorer(Run(task=arm.task), directory / "model", dtype, topics)
         self._clipper = clipping.RowClipper(self._model)
-        self._rows_per_visit = arm.rows
+        self._rows_per_visit, self._screens_rows = arm.rows, arm.screen
         torch.manual_seed(arm.seed)
         self._noise = torch.randn(NOISE_POOL_SIZE + self.spec.parameter_count)
         self.plan_visit = functools.cache(self._plan_visit)
@@ -141,23 +142,42 @@ class Problem:
         ]
         tokens, labels = map(torch.cat, zip(*parts, strict=True))
         lengths = ((labels != IGNORED_LABEL) * torch.arange(1, labels.shape[1] + 1)).amax(1)
-        order = lengths.argsort()
+        self._model.flat_weights.copy_(values)
+        order, shares = lengths.argsort(), torch.ones(row_count)
+        if self._screens_rows:
+            shares = self._compute_row_shares(tokens, labels)
+            is_kept = (torch.rand(row_count) < shares).index_fill_(0, shares.argmax(), True)
+            order = order[is_kept[order]]
         batches = [
             Batch(tokens[rows, :width], labels[rows, :width], 0)
             for rows in order.split(MICRO_BATCH_ROW_COUNT)
             for width in [-(-int(lengths[rows].max()) // 4) * 4]
         ]
         sums = torch.zeros(len(mix), count_blocks(len(values)) * BLOCK_LENGTH)
-        row_topics, add_clipped_rows = iter(topics[order].tolist()), clipping._add_clipped_rows
+        indices, add_clipped_rows = iter(order.tolist()), clipping._add_clipped_rows
 
         def add_rows_by_topic(_, gradients, errors):
             for gradient, error in zip(gradients.split(1), errors.split(1), strict=True):
-                add_clipped_rows(sums[next(row_topics)], gradient, error)
+                index = next(indices)
+                add_clipped_rows(sums[topics[index]], gradient, error / shares[index])
 
-        self._model.flat_weights.copy_(values)
         with patch.object(clipping, "_add_clipped_rows", add_rows_by_topic):
             self._clipper.compute_clipped_sum(batches, None, damping_threshold)
         return sums[:, : len(values)] / (row_count * mix[:, None])
+
+    @torch.no_grad()
+    def _compute_row_shares(self, tokens, labels):
+        """Return each row's probability of being computed, in proportion to its error."""
+        module, errors = self._model.module, torch.zeros(labels.shape)
+        for rows, row_labels, row_errors in zip(
+            *(tensor.split(MICRO_BATCH_ROW_COUNT) for tensor in (tokens, labels, errors)),
+            strict=True,
+        ):
+            has_label = row_labels != IGNORED_LABEL
+            hidden = module.base_model(input_ids=rows, use_cache=False).last_hidden_state
+            probabilities = module.get_output_embeddings()(hidden[has_label]).float().softmax(1)
+            row_errors[has_label] = 1 - probabilities.gather(1, row_labels[has_label, None])[:, 0]
+        return (errors.norm(dim=1) / SCREENED_ERROR).clamp_(MIN_ROW_SHARE, 1)
 
     def generate_directions(self, values, visits, damping_threshold):
         """Yield each visit, its step with a root mean square of 1 on its blocks, and their mask.

@@ -10,6 +10,9 @@ from benchmarks.learning.consortium.environment import TOPIC_COUNT
 from benchmarks.learning.consortium.network import Network
 from benchmarks.learning.consortium.run import Run
 from benchmarks.learning.consortium.sites import create_site_corpora
+from parallax_walk.walk.region_skew import MIN_RUN_LENGTH
+from parallax_walk.walk.state import Tour
+from parallax_walk.walk.tour import MAX_RUN_LENGTH_RATIO, ROUNDS_PER_TOUR, draw_tour
 
 
 class Site(NamedTuple):
@@ -69,12 +72,30 @@ class Schedule:
         self._arm = arm
         first_laps = create_tour(arm._replace(run_length=1), sites) * arm.mixed_laps
         self._tour = itertools.chain(first_laps, itertools.cycle(create_tour(arm, sites)))
+        if arm.run_share:
+            self._tour = self._generate_shipped_tours(sites)
+        self._depth = 1
         self._cohorts, self._late, self._busy = deque(), [], set()
         self._positions = Counter()
         self.step, self.time, self.age_sum = 0, 0.0, 0
 
+    def _generate_shipped_tours(self, sites):
+        """Yield the sites on the product's tours, which are redrawn as `plan_tours` does."""
+        view, generator = Network(Run()).view, random.Random(self._arm.seed)
+        tour, share = None, self._arm.run_share / len(set(view.regions))
+        for lap in itertools.count():
+            length = max(MIN_RUN_LENGTH, share * self._depth)
+            if (
+                tour is None
+                or lap >= tour.first_round + ROUNDS_PER_TOUR
+                or length >= MAX_RUN_LENGTH_RATIO * tour.run_length
+            ):
+                tour = Tour(lap, generator.getrandbits(32), len(sites), round(length, 1))
+            yield from (sites[index] for index in draw_tour(view, tour))
+
     def start_visits(self, depth):
         """Return the visits that start from the present checkpoint."""
+        self._depth = depth
         active_count = sum(len(visits) for _, _, _, visits in self._cohorts)
         count = min(depth - active_count, self._arm.sites - len(self._busy))
         visits = []

@@ -1,4 +1,4 @@
-"""The walk under `lookahead_depth=auto`, with the shipped depth, rule and control loop."""
+"""The walk with lookahead, under the shipped depth, rule and control loop."""
 
 import math
 
@@ -7,12 +7,27 @@ import torch
 
 from parallax_walk.adapter.update import BLOCK_LENGTH, gather_blocks, scatter_blocks
 from parallax_walk.config.model import LOOKAHEAD_RATE_SHARE
+from parallax_walk.engine.visits.schedule import MAX_INITIAL_DEPTH
 from parallax_walk.training import momentum
 from parallax_walk.training.depth_control import DepthControl, Origin, add_overshoot
 from parallax_walk.training.privacy import step_size
 from parallax_walk.training.rounding import round_change
 from parallax_walk.training.trainer import VisitRequest
 from parallax_walk.training.update_limit import check_update, compute_norm_limit
+
+# The variance that an update adds to each weight that it changes, in squared grid steps.
+UPDATE_VARIANCE = 0.9
+
+
+def round_checkpoint(training, values, step, update_count):
+    """Round `values` with the error variance of `update_count` updates."""
+    variance = update_count * UPDATE_VARIANCE / step_size.get_sparsity(training, len(values))
+    if (multiple := round(math.sqrt(1 + 12 * variance))) == 1:
+        return values
+    grid_step = (
+        multiple * LOOKAHEAD_RATE_SHARE * step_size.get_grid_step(training, len(values), step)
+    )
+    return (values / grid_step).round() * grid_step
 
 
 def run_auto(arm, problem, schedule):
@@ -21,11 +36,8 @@ def run_auto(arm, problem, schedule):
     while True:
         step, origin = schedule.step, Origin(0, 0, control.depth_level)
         depth = min(arm.sites, 1 + training.get_lookahead_depth(step, control.depth_level))
-        start = values
-        if arm.coarsening > 1:
-            grid_step = step_size.get_grid_step(training, len(values), step)
-            grid_step *= arm.coarsening * LOOKAHEAD_RATE_SHARE
-            start = (values / grid_step).round() * grid_step
+        depth = min(depth, 1 + MAX_INITIAL_DEPTH + step)
+        start = round_checkpoint(training, values, step, arm.rounding_share * depth)
         visits = schedule.start_visits(depth)
         threshold = step_size.get_damping_threshold(step, momentum.MIN_DAMPING_THRESHOLD)
         for visit, direction, mask in problem.generate_directions(start, visits, threshold):
@@ -56,7 +68,7 @@ def run_visit(problem, visit, request, previous, direction, indices):
     training, count, step, age = request.settings, len(direction), request.step, request.age
     plan, size, _ = problem.plan_visit(visit.site.patient_count, visit.position)
     rule = momentum.plan_rule(problem.spec, request, previous, indices, plan.signal)
-    rate = size.rate * step_size.get_rate_factor(training, count, step, plan.signal, age)
+    rate = size.rate * step_size.get_rate_factor(training, count, step, plan.signal, rule.rate_age)
     if indices is not None:
         direction = torch.from_numpy(gather_blocks(direction.numpy(), indices))
     overshoot = rule.finish_change(direction.mul_(rate * rule.rate_share))
