@@ -31,7 +31,7 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-COMPUTE_THREAD_COUNT = 3
+COMPUTE_THREAD_COUNT, COMPUTE_NICE_INCREMENT = 3, 8
 LOG_LEVELS = {"info": logging.INFO, "warning": logging.WARNING, "error": logging.ERROR}
 
 
@@ -49,6 +49,15 @@ def open_store(config: NodeConfig, signed_manifest: bytes) -> StateDirectory:
     if is_database_lost:
         store.write_batch({PENDING_RESTORE_KEY: RestoreEvidence.LOST_STATE.value}, ())
     return store
+
+
+def _lower_thread_priority() -> None:
+    """On a shared machine, one site's decoding must not delay the event loops of the others.
+
+    Only a raised priority is given up, so that the thread never ranks below the site's trainer.
+    """
+    with suppress(OSError):
+        os.nice(min(COMPUTE_NICE_INCREMENT, max(0, -os.nice(0))))
 
 
 class ThreadedDisk:
@@ -93,7 +102,9 @@ class AsyncioHost:
         self.clock = Scheduler()
         self.disk = ThreadedDisk(store, self.clock)
         self.signer = Ed25519Signer(config)
-        self._compute_executor = RetryingExecutor(COMPUTE_THREAD_COUNT, "compute")
+        self._compute_executor = RetryingExecutor(
+            COMPUTE_THREAD_COUNT, "compute", initializer=_lower_thread_priority
+        )
 
     def close(self) -> None:
         """Wait for the queued writes, and run no more callbacks."""
