@@ -108,7 +108,7 @@ class Network:
         if not link_count:
             return
         worker_count = max(
-            min(link_count // LINKS_PER_PROXY_WORKER, len(os.sched_getaffinity(0)) // 2),
+            min(link_count // LINKS_PER_PROXY_WORKER, len(os.sched_getaffinity(0)) // 4),
             link_count // MAX_LINKS_PER_PROXY_WORKER + 1,
         )
         routes_by_worker = [

@@ -28,10 +28,13 @@ class Bottlenecks:
         departure_time = ready_time
         for index in indexes:
             duration_s = size / self.bytes_per_s[index]
-            with self._locks[index % LOCK_COUNT]:
-                start_time = self._clocks[index]
-                if start_time < ready_time - MAX_CLOCK_LAG_S:
-                    start_time = ready_time
-                self._clocks[index] = start_time + duration_s
+            # These are C functions, unlike the methods of a `with` statement.
+            lock = self._locks[index % LOCK_COUNT]
+            lock.acquire()
+            start_time = self._clocks[index]
+            if start_time < ready_time - MAX_CLOCK_LAG_S:
+                start_time = ready_time
+            self._clocks[index] = start_time + duration_s
+            lock.release()
             departure_time = max(departure_time, max(start_time, ready_time) + duration_s)
         return departure_time

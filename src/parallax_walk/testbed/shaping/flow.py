@@ -58,7 +58,14 @@ class Flow:
         return self._context.channels.cut_counts[self._direction.channel] > 0
 
     def push_data(self, data: memoryview) -> None:
-        self._queue.append((time.monotonic(), data))
+        now = time.monotonic()
+        is_idle = self._is_writable and not (self._queue or self._in_flight or self.is_cut)
+        if is_idle and self._direction.delay_s and len(data) <= self._slice_size:
+            # Most traffic is single short messages, which need none of the other steps.
+            self._send_slice(data, now)
+            self._schedule_timer(self._in_flight[0][0])
+            return
+        self._queue.append((now, data))
         self._queue_size += len(data)
         self._advance_flow()
 
@@ -84,6 +91,11 @@ class Flow:
             self._departure_time = max(self._departure_time, now + CUT_POLL_INTERVAL_S)
             if self.destination is not None:
                 self._schedule_timer(now + CUT_POLL_INTERVAL_S)
+        elif not self._queue:
+            self._deliver_slices(now)
+            if self._in_flight:
+                self._schedule_timer(self._in_flight[0][0])
+            return
         else:
             while self._can_reserve() and self._departure_time <= now:
                 self._reserve_slice()
@@ -103,6 +115,9 @@ class Flow:
             self._queue.appendleft((arrival_time, data[self._slice_size :]))
             data = data[: self._slice_size]
         self._queue_size -= len(data)
+        self._send_slice(data, arrival_time)
+
+    def _send_slice(self, data: memoryview, arrival_time: float) -> None:
         self._departure_time = self._context.bottlenecks.reserve_bytes(
             self._direction.bottlenecks, len(data), max(arrival_time, self._departure_time)
         )
