@@ -1,10 +1,24 @@
 """Plants one violation at a time in a correct run and expects the checker to name it."""
 
+from contextlib import closing
+
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.protocol.records import Ancestor, Holder, Kind, LedgerRow, Visit, compute_hash
+from parallax_walk.protocol.chain import create_root_chain
+from parallax_walk.protocol.records import (
+    Ancestor,
+    Entry,
+    Holder,
+    Kind,
+    LedgerRow,
+    Visit,
+    compute_hash,
+)
+from parallax_walk.protocol.state import WitnessState
 from parallax_walk.protocol.versions import Version
+from parallax_walk.storage.layout import WITNESS_KEY
 from parallax_walk.storage.state_directory import StateDirectory
 from parallax_walk.testbed.checks.checker import find_violations
 from parallax_walk.testbed.checks.history import FiredFault, History, Read, Saved
@@ -152,6 +166,19 @@ def test_fork_between_disks_is_caught(manifest, tmp_path):
     merged = merge_ledgers(tmp_path / name for name in disks)
     assert merged.forks == combine_ledgers([ledger, other_ledger]).forks == [41]
     assert find_promises(manifest, history, merged) == {"P4"}
+
+
+def test_rows_beyond_a_disks_witnessed_slot_count_only_as_ancestors(manifest, tmp_path):
+    rows = create_run(manifest)[1].rows
+    abandoned = LedgerRow(rows[2].record.replace_fields(step=99), None)
+    disks = {"idle": ([rows[0], rows[4]], 4), "acceptor": (rows[:6], 0), "other": ([abandoned], 0)}
+    for name, (stored_rows, witnessed_index) in disks.items():
+        chain = create_root_chain(Entry(rows[witnessed_index].record, b""))
+        values = {WITNESS_KEY: msgspec.msgpack.encode(WitnessState(chain, chain))}
+        with closing(StateDirectory(tmp_path / name)) as store:
+            store.write_batch(values, stored_rows)
+    assert merge_ledgers(tmp_path / name for name in disks) == MergedLedger(rows[:5])
+    assert len(merge_ledgers([tmp_path / "idle", tmp_path / "other"]).rows) == 2
 
 
 def test_report_figures(manifest):
