@@ -48,6 +48,13 @@ def read_ledger(state_directory: Path) -> Iterator[LedgerRow]:
         yield decode_row(*row)
 
 
+def read_unwitnessed_rows(state_directory: Path) -> Iterator[LedgerRow]:
+    """Yield the rows after those of `read_ledger`. Only a witnessed descendant makes one final."""
+    query = "SELECT slot, hash, row FROM ledger WHERE slot > ? ORDER BY slot"
+    for row in _run_query(state_directory, query, _read_witnessed_slot(state_directory)):
+        yield decode_row(*row)
+
+
 def read_ledger_hashes(state_directory: Path) -> dict[int, bytes]:
     query = "SELECT slot, hash FROM ledger WHERE slot <= ?"
     return dict(_run_query(state_directory, query, _read_witnessed_slot(state_directory)))

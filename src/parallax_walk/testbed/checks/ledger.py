@@ -6,7 +6,11 @@ from pathlib import Path
 import msgspec
 
 from parallax_walk.protocol.records import LedgerRow
-from parallax_walk.storage.ledger_reader import read_ledger, read_ledger_hashes
+from parallax_walk.storage.ledger_reader import (
+    read_ledger,
+    read_ledger_hashes,
+    read_unwitnessed_rows,
+)
 from parallax_walk.storage.state_directory import DATABASE_NAME
 
 
@@ -21,6 +25,7 @@ def merge_ledgers(state_directories: Iterable[Path]) -> MergedLedger:
     """Compare all ledgers by hash, and decode only those that add slots."""
     hashes: dict[int, bytes] = {}
     rows: dict[int, LedgerRow] = {}
+    unwitnessed: dict[bytes, LedgerRow] = {}
     forks = set()
     for directory in state_directories:
         if not (directory / DATABASE_NAME).exists():
@@ -31,6 +36,11 @@ def merge_ledgers(state_directories: Iterable[Path]) -> MergedLedger:
         if len(hashes) > len(rows):
             for row in read_ledger(directory):
                 rows.setdefault(row.record.slot, row)
+        unwitnessed |= {row.record.hash: row for row in read_unwitnessed_rows(directory)}
+    # One site can store the result of the last round before those that have its ancestors' rows.
+    for slot in range(max(rows, default=0), 1, -1):
+        if slot in rows and (parent := unwitnessed.get(rows[slot].record.parent_hash)):
+            rows.setdefault(slot - 1, parent)
     return MergedLedger([rows[slot] for slot in sorted(rows)], sorted(forks))
 
 
