@@ -135,7 +135,12 @@ def _release_report(
         if not (is_covered or measures_loss):
             unit_counts = {"training": notes.training_unit_count, "held_out": 0}
             plan = replace(plan, target_noise=TRAINING_SHARE_NOISE_FACTOR * plan.target_noise)
-        spent_costs = {split: budget.get_spent_cost(split, privacy) for split in unit_counts}
+        # What later runs are to spend counts as spent.
+        spent_costs = {
+            split: budget.get_spent_cost(split, privacy)
+            + (1 - budget.get_run_budget(split, privacy).end_share) * accountant.limit
+            for split in unit_counts
+        }
         release = select_release(plan, accountant, spent_costs, unit_counts, sample_size)
         if release is None:
             return Measurement(abstention_cause=AbstentionCause.TOO_FEW_UNITS)
