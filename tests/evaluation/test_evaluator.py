@@ -38,6 +38,7 @@ class RecordingClient:
     """Generates `text`, or fails if it is None. The base model generates `base_text`."""
 
     def __init__(self, text="", base_text="", loss=5.0):
+        self.model = None
         self.texts, self.loss = {True: text, False: base_text}, loss
 
     async def generate(self, weights, request):
