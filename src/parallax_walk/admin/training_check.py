@@ -86,9 +86,13 @@ def read_spent_cost(config: NodeConfig, manifest: Manifest) -> float:
 def plan_next_step(config: NodeConfig, manifest: Manifest, unit_count: int) -> SitePlan:
     """Raise PrivacyBudgetError if the budget is spent."""
     budget = open_site_budget(config, manifest)
-    visit_count = budget.shared.count_visits(budget.files.read_history(), manifest.training.privacy)
+    history, privacy = budget.files.read_history(), manifest.training.privacy
+    visit_count = budget.shared.count_visits(history, privacy)
+    run = budget.record_run_start(history, "training", privacy)
     spent = read_spent_cost(config, manifest)
-    return plan_step(manifest.training, unit_count, spent, committed_visit_count=visit_count)
+    return plan_step(
+        manifest.training, unit_count, spent, committed_visit_count=visit_count, run=run
+    )
 
 
 def predict_contribution(config: NodeConfig, manifest: Manifest) -> Contribution:
@@ -105,7 +109,9 @@ def predict_contribution(config: NodeConfig, manifest: Manifest) -> Contribution
     plan = plan_next_step(config, manifest, max(1, unit_count))
     survey_path = Path(config.notes.privacy_budget_file).with_suffix(SURVEY_SUFFIX)
     step = StepPlan(plan.sample_rate, plan.noise_multiplier, settings.sequence_length)
-    LengthSurveys(lambda *_: None, survey_path).check_stored_survey(step, notes)
+    surveys = LengthSurveys(lambda *_: None, survey_path)
+    surveys.run_id = settings.privacy.run_id
+    surveys.check_stored_survey(step, notes)
     size = select_step_size(settings, manifest.model.parameter_count, plan.signal)
     slow = load_slow_contribution(Path(config.notes.privacy_budget_file))
     return slow or describe_plan(settings, plan, size.scale, spent)

@@ -14,6 +14,7 @@ from parallax_walk.training.privacy.plan import (
     get_spent_share,
     plan_step,
 )
+from parallax_walk.training.privacy.run_budget import RunBudget
 
 _UNIT_COUNTS = (200, 2_000, 20_000, 200_000, 2_000_000)
 # The smallest hospital that a consortium is expected to have.
@@ -175,7 +176,10 @@ def _forecast_site(settings: TrainingSettings, model: ModelSpec, unit_count: int
     privacy = settings.privacy
     last_share = get_spent_share(privacy.planned_visit_count, privacy.planned_visit_count - 1)
     limit = create_filter(privacy.epsilon, privacy.delta).limit
-    first, last = (plan_step(settings, unit_count, share * limit) for share in (0, last_share))
+    # A site that has spent some of its budget in earlier runs gets less.
+    run = RunBudget(end_share=privacy.budget_share)
+    costs = 0, last_share * run.end_share * limit
+    first, last = (plan_step(settings, unit_count, cost, run=run) for cost in costs)
 
     def get_scale(plan: SitePlan) -> float:
         return step_size.select_step_size(settings, model.parameter_count, plan.signal).scale

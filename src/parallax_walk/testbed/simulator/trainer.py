@@ -19,7 +19,7 @@ from parallax_walk.testbed.simulator.machine import Machine
 from parallax_walk.testbed.simulator.world import World
 from parallax_walk.training.depth_control import Origin
 from parallax_walk.training.privacy.history import Mechanism
-from parallax_walk.training.privacy.plan import compute_step_allowance
+from parallax_walk.training.privacy.plan import compute_run_allowance
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.trainer_client import VisitCallback
 
@@ -150,7 +150,8 @@ class SimulatedTrainer:
         visit_count = budget.verify_history(data_position)
         try:
             spent = budget.get_spent_cost("training", settings)
-            allowance = compute_step_allowance(settings, spent, 1, visit_count)
+            run = budget.get_run_budget("training", settings)
+            allowance = compute_run_allowance(settings, run, spent, 1, visit_count)
             mechanism = create_mechanism("training", settings, allowance)
             budget.charge_release(mechanism, settings, data_position + 1)
         except PrivacyBudgetError:

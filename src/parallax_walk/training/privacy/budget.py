@@ -38,6 +38,7 @@ from parallax_walk.training.privacy.history import (
 )
 from parallax_walk.training.privacy.history_files import HistoryFiles, read_copy
 from parallax_walk.training.privacy.plan import compute_step_allowance, create_budget_error
+from parallax_walk.training.privacy.run_budget import RunBudget, record_run_start
 from parallax_walk.training.privacy.shared_spending import SharedSpending
 
 STATE_COPY_NAME = "privacy-budget-copy"
@@ -96,6 +97,20 @@ class PrivacyBudget:
         with self.files.edit_history() as history:
             others = self.shared.read_others(history, accountant)
             return others.add_history(history, split, accountant)
+
+    def get_run_budget(self, split: Split, settings: PrivacySettings) -> RunBudget:
+        """The first call under a run stores the start of its budget."""
+        with self.files.edit_history() as history:
+            return self.record_run_start(history, split, settings)
+
+    def record_run_start(
+        self, history: History, split: Split, settings: PrivacySettings
+    ) -> RunBudget:
+        accountant = create_filter(settings.epsilon, settings.delta)
+        others = self.shared.read_others(history, accountant)
+        share = others.add_history(history, split, accountant) / accountant.limit
+        visit_count = history.committed_visit_count + others.visit_count
+        return record_run_start(history, settings, split, share, visit_count)
 
     def select_cohort(self, notes: NoteDataset, settings: PrivacySettings) -> None:
         """Restrict `notes` to the units that may be sampled. Call it within their snapshot."""
@@ -323,9 +338,14 @@ class PrivacyBudget:
                 raise PrivacyBudgetError(others.error)
             if cohort != history.cohort and not self._is_part_of(cohort, history.cohort):
                 raise WorkerError("the cohort of patients has changed since it was sampled")
+            share = others.add_history(history, split, accountant) / accountant.limit
+            visit_count = history.committed_visit_count + others.visit_count
+            run = record_run_start(history, settings, split, share, visit_count)
             history.charges[key] = history.charges.get(key, 0) + 1
             if not (spent := others.add_history(history, split, accountant)) <= accountant.limit:
                 raise create_budget_error(accountant)
+            if spent > run.end_share * accountant.limit:
+                raise run.create_error()
         return spent
 
     def _is_part_of(self, sampled: Cohort, current: Cohort) -> bool:

@@ -30,7 +30,14 @@ COST_TOLERANCE = 1e-9
 # A declared cost that exhausts every limit. It is finite because a reservation must be.
 UNBOUNDED_COST = 1e9
 # The fields of a history that start anew with each cohort.
-_COHORT_FIELDS = ("charges", "bounds", "visit_count", "forfeited_share", "example_share")
+_COHORT_FIELDS = (
+    "charges",
+    "bounds",
+    "visit_count",
+    "forfeited_share",
+    "example_share",
+    "run_starts",
+)
 
 
 class Mechanism(NamedTuple):
@@ -137,6 +144,8 @@ class History(msgspec.Struct):
     # The other enrolments that have used the same notes, sorted.
     other_enrolment_ids: tuple[str, ...] = ()
     cohort: Cohort = Cohort()
+    # The spent share and the visits at the start of each `PrivacySettings.run_id` but the first.
+    run_starts: dict[tuple[int, Split], tuple[float, int]] = {}
 
     @property
     def committed_visit_count(self) -> int:

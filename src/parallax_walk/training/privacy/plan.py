@@ -18,6 +18,7 @@ from parallax_walk.training.privacy.accountant import (
     find_threshold,
     round_significant,
 )
+from parallax_walk.training.privacy.run_budget import WHOLE_BUDGET, RunBudget
 
 # Visit n may spend in proportion to 1 / (n + this), so that a short run is not held to the
 # noise of a long one. See journal/privacy-accountant.md.
@@ -63,6 +64,7 @@ def plan_step(
     spent: float,
     max_batch_size: float = math.inf,
     committed_visit_count: float = math.inf,
+    run: RunBudget = WHOLE_BUDGET,
 ) -> SitePlan:
     """Return the next step of a site whose training has cost `spent` so far.
 
@@ -73,7 +75,7 @@ def plan_step(
     accountant = create_filter(privacy.epsilon, privacy.delta)
     public_count = get_public_count(unit_count)
     step_count = settings.get_planned_step_count(public_count)
-    allowance = compute_step_allowance(privacy, spent, step_count, committed_visit_count)
+    allowance = compute_run_allowance(privacy, run, spent, step_count, committed_visit_count)
     batch_size = min(privacy.expected_batch_size, max(1.0, max_batch_size))
     max_rate = min(privacy.max_sample_rate, batch_size / public_count)
     min_noise = privacy.noise_multiplier or 0.0
@@ -145,6 +147,22 @@ def count_visits_at_share(planned_visit_count: int, spent_share: float) -> float
 def _get_log_horizon(planned_visit_count: int) -> float:
     charged_count = planned_visit_count * (1 + _SURVEY_SHARE) + _SURVEY_COUNT
     return math.log1p(charged_count / _SPENDING_OFFSET)
+
+
+def compute_run_allowance(
+    privacy: PrivacySettings, run: RunBudget, spent: float, step_count: int, visit_count: float
+) -> float:
+    """Plan the range of `run` like a whole budget, from its first visit on."""
+    accountant, size = (
+        create_filter(privacy.epsilon, privacy.delta),
+        run.end_share - run.start_share,
+    )
+    with contextlib.suppress(PrivacyBudgetError):
+        if size > _MIN_REMAINING_SHARE:
+            scaled = (spent - run.start_share * accountant.limit) / size
+            run_visit_count = max(0, visit_count - run.start_visit_count)
+            return size * compute_step_allowance(privacy, scaled, step_count, run_visit_count)
+    raise run.create_error() if run.end_share < 1 else create_budget_error(accountant)
 
 
 def compute_step_allowance(

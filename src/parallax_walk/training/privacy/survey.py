@@ -45,6 +45,8 @@ class _Survey(msgspec.Struct, frozen=True):
     step_count: int = 0
     # The number of failed surveys directly before this one.
     retry_count: int = 0
+    # Another run can have another tokenizer.
+    run_id: int = 0
 
 
 class LengthSurveys:
@@ -62,6 +64,7 @@ class LengthSurveys:
         self._survey: _Survey | None = None
         # A survey samples fewer units if it would otherwise reserve more time.
         self.max_duration_s = math.inf
+        self.run_id = 0
 
     def get_histogram(
         self, plan: StepPlan, notes: NoteDataset, sampler: UnitSampler
@@ -82,6 +85,7 @@ class LengthSurveys:
                 notes.command_id,
                 0,
                 retry_count,
+                self.run_id,
             )
             self._store_survey(survey)
             sizes = sampler.sample_lengths(sample_rate)
@@ -115,10 +119,10 @@ class LengthSurveys:
             )
 
     def _load_survey(self) -> _Survey | None:
-        if self._survey is None and self._path is not None:
+        if (survey := self._survey) is None and self._path is not None:
             with contextlib.suppress(OSError, msgspec.DecodeError):
-                return msgspec.json.decode(self._path.read_bytes(), type=_Survey)
-        return self._survey
+                survey = msgspec.json.decode(self._path.read_bytes(), type=_Survey)
+        return survey if survey and survey.run_id == self.run_id else None
 
     def _store_survey(self, survey: _Survey) -> None:
         """Keep `survey` in memory only if no file has it."""

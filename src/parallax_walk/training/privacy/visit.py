@@ -25,6 +25,7 @@ from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM
 from parallax_walk.training.privacy.layout import StepPlan
 from parallax_walk.training.privacy.plan import BASE_BATCH_SIZE, SitePlan, describe_plan, plan_step
+from parallax_walk.training.privacy.run_budget import WHOLE_BUDGET
 from parallax_walk.training.privacy.speed import get_token_s
 from parallax_walk.training.privacy.step import PrivateSteps
 from parallax_walk.training.privacy.survey import SURVEY_SUFFIX, LengthSurveys
@@ -88,7 +89,7 @@ class PrivateTrainer:
         self._surveys = surveys
         self._steps = PrivateSteps(model, notes, surveys, hides_timing=hides_timing)
         self._settings = TrainingSettings()
-        self._committed_visit_count = 0
+        self._committed_visit_count, self._run_budget = 0, WHOLE_BUDGET
         self._plan: VisitPlan | None = None
         self._planned_revision: object = None
         self._executor = ThreadPoolExecutor(1, "charge")
@@ -229,6 +230,7 @@ class PrivateTrainer:
     ) -> float:
         """Run a length survey if one is due, and return the cost of training before it."""
         self._settings = settings
+        self._surveys.run_id = settings.privacy.run_id
         self._surveys.max_duration_s = limit_s * _SURVEY_DEADLINE_UTILIZATION
         self._budget.verify_history(data_position)
         self._budget.select_cohort(self._notes, settings.privacy)
@@ -236,6 +238,7 @@ class PrivateTrainer:
             raise PrivacyBudgetError("no stored patient is eligible under the privacy budget")
         with self._budget.files.edit_history() as history:
             visit_count = self._budget.shared.count_visits(history, settings.privacy)
+            self._run_budget = self._budget.record_run_start(history, "training", settings.privacy)
         self._committed_visit_count = visit_count
         spent = self._budget.get_spent_cost("training", settings.privacy)
         site = self._plan_step(settings, spent)
@@ -246,7 +249,14 @@ class PrivateTrainer:
         self, settings: TrainingSettings, spent: float, max_batch_size: float = math.inf
     ) -> SitePlan:
         unit_count = self._notes.training_unit_count
-        return plan_step(settings, unit_count, spent, max_batch_size, self._committed_visit_count)
+        return plan_step(
+            settings,
+            unit_count,
+            spent,
+            max_batch_size,
+            self._committed_visit_count,
+            self._run_budget,
+        )
 
     def _fit_to_machine(
         self, settings: TrainingSettings, spent: float, limit_s: float
@@ -263,7 +273,9 @@ class PrivateTrainer:
         block_count = step_size.select_step_size(settings, parameter_count, math.inf).block_count
         self._steps.timed_block_indices = step_size.draw_block_indices(parameter_count, block_count)
         path, measure = self._budget.path.with_suffix(_SPEED_SUFFIX), self._steps.measure_token_s
-        token_s = get_token_s(path, settings.sequence_length, token_count, measure)
+        token_s = get_token_s(
+            path, settings.sequence_length, token_count, measure, settings.privacy.run_id
+        )
         max_batch_size, is_slow = site.expected_batch_size * site.note_count, False
         while True:
             step_s = token_s * self._steps.count_tokens(_create_step_plan(settings, site))
