@@ -12,7 +12,8 @@ from parallax_walk.engine.checkpoints.messages import Timing
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.protocol.records import Record, compute_hash
-from parallax_walk.walk.slowdowns import get_slowdown
+from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE, get_slowdown
+from parallax_walk.walk.state import get_data_position
 
 # Several cohorts compute at any time, so that their checkpoints differ and no barrier forms.
 MIN_COMPUTING_COHORT_COUNT = 3
@@ -26,6 +27,8 @@ MAX_TAIL_LINK_SHARE = 0.6
 # The time from a record's creation until an acceptor has encoded its weights.
 CHECKPOINT_DELAY_S = 0.25
 TURNAROUND_MARGIN = 1.5
+# The expected size of a checkpoint, as a share of that of complete weights.
+CHECKPOINT_SIZE_SHARE = 0.5
 # Time for a trainer to sample and tokenize notes, draw noise and warm up.
 PREPARATION_LEAD_S = 3.0
 # An acceptor whose path is this many times slower than another's sends checkpoints last.
@@ -37,39 +40,59 @@ MIN_BASE_SHARE = 0.87
 ROUNDING_VARIANCE_SHARE = 0.5
 
 
-def plan_timing(context: Context, schedule: Schedule) -> Timing:
-    """Return the timing for this site's next turn. A slow site joins an earlier cohort."""
+def plan_timing(context: Context, schedule: Schedule, requested: Timing | None = None) -> Timing:
+    """Return the timing for this site's next turn. A slow site joins an earlier cohort.
+
+    It stays in the cohort that it has `requested`, whose acceptor has its request.
+    """
     site, interval_s, depth = context.site, schedule.interval_s, schedule.depth
     distance, tail_distance = schedule.get_start_distance(site), None
     # An index beyond the sites has no slowdown.
-    typical_distance: float = schedule.get_start_distance(len(context.manifest.sites))
+    typical_distance = schedule.get_start_distance(len(context.manifest.sites))
+    rate, slowdown = context.network.get_path_rate(site), get_slowdown(schedule.walk, site)
     if depth > MAX_TAIL_DEPTH:
         # A power of two, so that a rising depth seldom separates sites that share a base.
         size = 1 << max(1, depth // MIN_COMPUTING_COHORT_COUNT).bit_length() - 1
         size = min(size, MAX_COHORT_SIZE)
-        distance = max(
-            int(typical_distance), min(distance, _get_max_distance(schedule, site, size))
-        )
     else:
-        size, rate = TAIL_COHORT_SIZE, context.network.get_path_rate(site)
-        if not interval_s:
+        size = TAIL_COHORT_SIZE
+        if not interval_s or schedule.record.diff_size / rate < MAX_TAIL_LINK_SHARE * interval_s:
             tail_distance = distance
-        else:
-            typical_distance += CHECKPOINT_DELAY_S / interval_s + size // 2
-        if schedule.record.diff_size / rate < MAX_TAIL_LINK_SHARE * interval_s:
-            lead_s, tail_distance = CHECKPOINT_DELAY_S + context.snapshot_size / rate, distance
+    if (
+        tail_distance is None
+        and schedule.turnaround_s
+        and not get_data_position(schedule.walk, site)
+    ):
+        # Before a site's first update, only its link shows that it is slow.
+        download_s = CHECKPOINT_SIZE_SHARE * context.snapshot_size / rate
+        link_slowdown = download_s / schedule.turnaround_s + 1 / LEVEL_TOLERANCE
+        if link_slowdown > slowdown:
+            slowdown, distance = link_slowdown, round((typical_distance + 1) * link_slowdown) - 1
+    if depth > MAX_TAIL_DEPTH:
+        distance = min(distance, _get_max_distance(schedule, slowdown, size))
+        lead_count = max(0, round((distance - typical_distance) / size))
+        if requested is not None and requested.cohort_size == size:
+            lead_count = requested.lead_cohort_count
+        distance = typical_distance + lead_count * size
+    else:
+        if interval_s:
+            typical_distance += round(CHECKPOINT_DELAY_S / interval_s) + size // 2
+        if interval_s and tail_distance is not None:
+            lead_s = CHECKPOINT_DELAY_S + context.snapshot_size / rate
             distance += math.ceil(lead_s / interval_s) + size // 2
-    cohort = schedule.get_tour_index(site) // size - round((distance - typical_distance) / size)
-    return Timing(cohort, size, distance, tail_distance)
+        lead_count = round((distance - typical_distance) / size)
+    cohort_count = -(-len(schedule.view.members) // size)
+    cohort = (schedule.get_tour_index(site) // size - lead_count) % cohort_count
+    return Timing(cohort, size, distance, tail_distance, lead_count)
 
 
-def _get_max_distance(schedule: Schedule, site: int, size: int) -> int:
+def _get_max_distance(schedule: Schedule, slowdown: float, size: int) -> int:
     """Return a limit that keeps a slow site near its neighbors, whose tree it can share."""
     # A site that would start right after its turn waits for the rest of its cohort.
-    distance = len(schedule.view.trainable) - size
+    distance = len(schedule.view.trainable) - 3 * size // 2
     # The token may be slower than the depth allows, which gives every site more time.
     if (interval_s := measure_interval_s(schedule.record)) > 0:
-        needed_s = TURNAROUND_MARGIN * get_slowdown(schedule.walk, site) * schedule.turnaround_s
+        needed_s = TURNAROUND_MARGIN * slowdown * schedule.turnaround_s
         distance = min(distance, round(needed_s / interval_s) + size // 2)
     return distance
 

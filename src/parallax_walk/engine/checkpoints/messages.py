@@ -18,6 +18,8 @@ class Timing(msgspec.Struct, frozen=True, array_like=True):
     checkpoint_distance: int
     # The site gets the diffs after its checkpoint up to this distance, or none if it is None.
     tail_distance: int | None
+    # A slow site joins the cohort that is this many before its own.
+    lead_cohort_count: int = 0
 
 
 class CheckpointRequest(Message, frozen=True, tag=85):

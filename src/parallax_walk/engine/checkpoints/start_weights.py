@@ -8,7 +8,7 @@ from typing import NamedTuple
 from parallax_walk.adapter.codec import Base, encode_weights
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
-from parallax_walk.engine.checkpoints.cohorts import plan_timing, rank_sources
+from parallax_walk.engine.checkpoints.cohorts import measure_interval_s, plan_timing, rank_sources
 from parallax_walk.engine.checkpoints.delivery import DELTA_CHUNK_SIZE
 from parallax_walk.engine.checkpoints.logged_weights import Checkpoint
 from parallax_walk.engine.checkpoints.messages import (
@@ -32,6 +32,8 @@ from parallax_walk.protocol.records import Record
 # A site knows the token's position only from certificates, which can be seconds old, and the token
 # can pass whole cohorts at once. It asks this long and this many cohorts before its own is due.
 REQUEST_LEAD_S, REQUEST_LEAD_COHORT_COUNT = 3.0, 2
+# The token may become this many times faster during that time, but no faster than planned.
+MAX_SPEEDUP = 2
 REPEAT_INTERVAL_S = 2.0
 # A second request adds to an overload, so long visits wait longer for the first. Before the first
 # update, the turnaround is not known.
@@ -63,6 +65,7 @@ class _Attempt:
 
     request_id: int
     source: int
+    timing: Timing
     # The site's newest record, and the time of the last request or progress.
     known: Record
     progress_at: float
@@ -116,7 +119,7 @@ class StartWeights:
         if (distance := schedule.get_distance(context.site)) is None:
             self._attempt = None
             return None
-        timing = plan_timing(context, schedule)
+        timing = plan_timing(context, schedule, attempt.timing if attempt else None)
         if attempt is not None and (result := attempt.result):
             age = schedule.record.slot + distance - result.record.slot
             max_age = LATE_AGE_RATIO * (timing.checkpoint_distance + timing.cohort_size)
@@ -128,7 +131,8 @@ class StartWeights:
             self._check_attempt(attempt, schedule, timing, distance)
         remaining = distance - timing.checkpoint_distance
         remaining -= REQUEST_LEAD_COHORT_COUNT * timing.cohort_size
-        if remaining <= 0 or (0 < remaining * schedule.interval_s <= REQUEST_LEAD_S):
+        interval_s = max(schedule.interval_s, measure_interval_s(schedule.record) / MAX_SPEEDUP)
+        if self._attempt or remaining <= 0 or 0 < remaining * interval_s <= REQUEST_LEAD_S:
             self._send_request(schedule.record, timing)
         return None
 
@@ -208,10 +212,10 @@ class StartWeights:
             if not (sources := rank_sources(context, self._replica.anchor, timing.cohort)):
                 return
             source = min(sources, key=lambda site: self._failed_at.get(site, -math.inf))
-            self._attempt = _Attempt(context.create_id(), source, tail, now)
+            self._attempt = _Attempt(context.create_id(), source, timing, tail, now)
         attempt = self._attempt
         if not attempt.has_begun and now >= attempt.sent_at + REPEAT_INTERVAL_S:
-            attempt.sent_at, attempt.known = now, tail
+            attempt.sent_at, attempt.known, attempt.timing = now, tail, timing
             request = CheckpointRequest(attempt.request_id, tail.slot, timing, self._list_bases())
             context.network.send(attempt.source, request)
 
