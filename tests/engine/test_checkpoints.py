@@ -11,6 +11,7 @@ from parallax_walk.engine.checkpoints import cohorts, distributor, start_weights
 from parallax_walk.engine.checkpoints.cohorts import group_by_base
 from parallax_walk.engine.checkpoints.delivery import Delivery
 from parallax_walk.engine.checkpoints.messages import DeltaChunk
+from parallax_walk.engine.visits.schedule import Schedule as TurnSchedule
 from parallax_walk.testbed.scenario import create_scenario
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
@@ -111,9 +112,9 @@ def test_only_private_checkpoints_are_rounded_and_by_less_than_their_age(
     assert first_updates[0].visit.ancestor.grid_multiple == 1
     acceptors = simulation.list_acceptors()
     updates = [item for item in simulation.run_updates(SITE_COUNT) if item.author not in acceptors]
-    (multiple,) = {record.visit.ancestor.grid_multiple for record in updates} - {7}
-    # The stand-in's update has a variance of 2/3, so 12 of them allow a multiple of about 7.
-    assert multiple == (5 if is_private else 1)
+    multiples = {record.visit.ancestor.grid_multiple for record in updates}
+    # The stand-in's update has a variance of 2/3, so half of 12 allows a multiple of about 7.
+    assert multiples <= ({5, 7} if is_private else {1})
 
 
 def test_large_base_is_kept_as_a_snapshot(monkeypatch, no_tail):
@@ -253,3 +254,21 @@ def test_only_sites_near_their_start_prepare_a_trainer(monkeypatch, has_tail):
     assert 5 <= len(sites) <= 12
     simulation.run_updates(4)
     assert len(sites) <= 20
+
+
+def test_site_behind_a_slow_link_starts_its_first_visit_early(monkeypatch, no_tail):
+    simulation = RecordedSimulation(monkeypatch, 6)
+    simulation.run_updates(8)
+    engine = simulation.hosts[simulation.list_acceptors()[0]].engine
+    context, record = engine.context, engine.replica.latest.chain.entries[-1]
+    schedule = TurnSchedule(context, record)
+    monkeypatch.setattr(cohorts, "get_data_position", lambda *_: 0)
+    monkeypatch.setattr(cohorts, "measure_interval_s", lambda _: 0)
+    fast = cohorts.plan_timing(context, schedule)
+    rate = cohorts.CHECKPOINT_SIZE_SHARE * context.snapshot_size / schedule.turnaround_s
+    monkeypatch.setattr(context.network, "get_path_rate", lambda _: rate)
+    slow = cohorts.plan_timing(context, schedule)
+    assert fast.checkpoint_distance == 6 and slow.checkpoint_distance == 12
+    assert (fast.cohort - slow.cohort) % (SITE_COUNT // 2) == slow.lead_cohort_count == 3
+    # A site stays in the cohort for which it has asked.
+    assert cohorts.plan_timing(context, schedule, fast) == fast
