@@ -64,6 +64,7 @@ def improve_committee(
     is_rotation_due: bool,
     seed: bytes,
     slow_sites: Container[int],
+    pool_size: int = CANDIDATE_POOL_SIZE,
 ) -> list[int]:
     """Replace a slow acceptor, one in a crowded region, or else the oldest if that is due.
 
@@ -84,7 +85,7 @@ def improve_committee(
             continue
         kept = [site for site in committee if site != outgoing]
         pool = candidates if is_crowded else fast_candidates
-        replaced = [*kept, _choose_acceptor(view, kept, pool, random, slow_sites)]
+        replaced = [*kept, _choose_acceptor(view, kept, pool, random, slow_sites, pool_size)]
         if _is_as_spread(view, replaced, committee):
             return replaced
     return committee
@@ -162,6 +163,7 @@ def _choose_acceptor(
     candidates: Iterable[int],
     random: Random,
     slow_sites: Container[int],
+    pool_size: int = CANDIDATE_POOL_SIZE,
 ) -> int:
     """Return a fast candidate near the committee, from the regions with the fewest acceptors."""
     loads = Counter(view.regions[site] for site in committee)
@@ -173,7 +175,7 @@ def _choose_acceptor(
     min_rate = max(rate for rate, _ in group.values()) / 2
     hop_counts = _count_hops(view, committee, min_rate)
     pool = heapq.nlargest(
-        CANDIDATE_POOL_SIZE,
+        pool_size,
         (
             (rate, -hop_counts.get(site, len(view.edges)), total_rate, site)
             for site, (rate, total_rate) in group.items()

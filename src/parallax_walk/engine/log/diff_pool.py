@@ -8,10 +8,11 @@ from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_summary import DiffSummary, summarize_diff
 from parallax_walk.engine.log.messages import DiffMissing, DiffReceipt, DiffRequest, StagedChunk
+from parallax_walk.engine.log.staging_tree import plan_staging_paths
 from parallax_walk.engine.weights.assembly import Assembly
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.errors import ParallaxError
-from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, create_tree
 from parallax_walk.protocol.records import Record, compute_hash
 
 # Each of the two groups of diffs may take this much memory, plus that of two sets of weights.
@@ -159,7 +160,9 @@ class DiffPool:
     ) -> None:
         network = self._context.network
         if len(priorities) > 1:
-            tree = network.plan_shared_multicast(priorities, len(blob), ())
+            view, slow_s = network.topology.get_view(), len(blob) / network.slowest_bytes_per_s
+            paths = plan_staging_paths(view, network.site, priorities, len(blob), slow_s)
+            tree = create_tree((path, priorities[path[-1]]) for path in paths)
         else:
             tree = network.plan_multicast(priorities, len(blob))
         pieces = network.split_blob(tree, blob, is_urgent=False)

@@ -52,7 +52,8 @@ def plan_committee(
     # The search reads every site, so only some holders do it.
     is_checked = has_learner and not is_idle and not parent.slot % placement.SPREAD_REBALANCE_SLOTS
     if sites is None and is_checked and learner is None:
-        rotated = placement.improve_committee(view, usable, True, parent.hash, slow_sites)
+        # Every diff crosses the links between the log's sites, so the nearest candidate is next.
+        rotated = placement.improve_committee(view, usable, True, parent.hash, slow_sites, 1)
         learner = rotated[-1] if rotated != usable else None
     elif sites is None and is_checked and learner is not None:
         is_due = learner in current_sites and _is_term_over(context, parent, usable)
