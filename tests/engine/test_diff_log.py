@@ -212,7 +212,7 @@ def test_disks_stay_bounded(has_checkpoints_in_memory):
     simulation = create_simulation(9, depth=8)
     if not has_checkpoints_in_memory:
         for host in simulation.hosts.values():
-            host.engine._distributor._committed.poll = lambda has_requests: None
+            host.engine._distributor._logged.poll = lambda has_requests: None
     counts = []
     for _ in range(6):
         simulation.wait_for_saves(40)
