@@ -8,8 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin.runs import order_run
+from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.versions import RunStart
 from tests.serving.fakes import MODEL, FakeBackend
+from tests.serving.test_follower import get_latest_step, poll_site, publish_versions
 
 
 class TwoRunBackend(FakeBackend):
@@ -22,6 +24,9 @@ class TwoRunBackend(FakeBackend):
     def get_version(self, step=None, renews_lease=True):
         version = super().get_version(step, renews_lease)
         return replace(version, run=RunStart(7, 15)) if version and version.step > 15 else version
+
+    def list_versions(self):
+        return [replace(item, run=1 + (item.step > 15)) for item in super().list_versions()]
 
 
 def test_adapter_of_the_same_shape_never_meets_another_base_model(start_server):
@@ -49,3 +54,17 @@ def test_export_and_description_name_the_model_of_their_run(start_server, step, 
         config = json.loads(archive.read(f"parallax-step-{step:09d}/adapter_config.json"))
     assert config["base_model_name_or_path"] == name
     assert server.send_request("GET", f"/v1/models/parallax@{step}").json()["base_model"] == name
+
+
+def test_follower_delivers_no_version_of_another_run_to_its_engine(start_server, tmp_path):
+    server = start_server(TwoRunBackend(replace(MODEL, name="other")))
+    del server.backend.weights[20]
+    server.backend.confirmed_step = 10
+    assert poll_site(server, tmp_path / "first") == [10]
+    publish_versions(server.backend, 12, 20)
+    with pytest.raises(ConfigurationError, match="follows run 1, and step 20 belongs to run 2"):
+        poll_site(server, tmp_path / "first")
+    assert get_latest_step(tmp_path / "first") == 12
+    assert poll_site(server, tmp_path / "second") == [20]
+    publish_versions(server.backend, 30)
+    assert poll_site(server, tmp_path / "second") == [30]

@@ -4,6 +4,7 @@ import pytest
 
 from parallax_walk.admin import changes
 from parallax_walk.engine.versions import runs
+from parallax_walk.engine.versions.review import get_measured_initial
 from parallax_walk.protocol.records import Kind
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_label
@@ -46,6 +47,7 @@ def test_run_starts_after_the_last_verdict_and_restarts_the_schedules(depth, par
     versions = {item.step: item for item in simulation.list_versions(0)}
     assert (versions[0].run, versions[last.review.best.step].run) == (1, 1)
     assert (versions[start.step].run, versions[start.step].held_out_loss) == (2, 5.0)
+    assert get_measured_initial(simulation.head).step == start.step
     assert [item.run for item in versions.values() if item.is_best] == [2]
     assert simulation.event_counts["visit_failed"] == simulation.event_counts["diff_rejected"] == 0
 

@@ -8,7 +8,11 @@ from tensorboardX.record_writer import RecordWriter
 from tensorboardX.summary import scalar
 
 from parallax_walk.config.signed_manifest import decode_unverified_manifest
-from parallax_walk.engine.versions.review import get_loss_source, list_comparable_sources
+from parallax_walk.engine.versions.review import (
+    get_loss_source,
+    get_measured_initial,
+    list_comparable_sources,
+)
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.wire import MAX_LEDGER_PAGE_SIZE
 
@@ -41,7 +45,7 @@ def list_curve_points(client: Client) -> list[CurvePoint]:
             review, visit = record.review, record.visit
             values = [
                 (f"version/{name}", item.step, value)
-                for item in (review.initial, record.published)
+                for item in (get_measured_initial(record), record.published)
                 if item and item.loss_source in sources
                 for name, value in (("loss", item.held_out_loss), ("accuracy", item.accuracy))
             ]

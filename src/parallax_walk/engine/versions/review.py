@@ -150,6 +150,12 @@ def is_run_pending(manifest: Manifest, record: Record) -> bool:
     return record.run.run_id != manifest.run.run_id and record.run.run_id in manifest.runs
 
 
+def get_measured_initial(record: Record) -> Version | None:
+    """Return `review.initial` at the step that started the run, instead of at step 0."""
+    initial, offset = record.review.initial, record.run.update_offset
+    return initial and replace(initial, step=offset and record.step_offset + offset)
+
+
 def count_updates_at(version: Version, step: int) -> int:
     """Return the `update_count` at `step`, in the run and the numbering of `version`."""
     return get_update_count(step, version.step_offset) - version.run.update_offset
