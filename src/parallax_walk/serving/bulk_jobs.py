@@ -38,6 +38,7 @@ class AnswerRow(msgspec.Struct, omit_defaults=True, kw_only=True):
     text: str | None = None
     finish_reason: str | None = None
     error: str | None = None
+    run: int | None = None
     step: int
     weights_hash: str
     # Covers the prompt and the parameters, so that a job resumes only its own answers.
@@ -195,7 +196,7 @@ class BulkJob:
             return row
         if answer.weights_hash != weights_hash:
             raise ConfigurationError(f"{self._output_path} is from another consortium's weights")
-        row.text, row.finish_reason = answer.text, answer.finish_reason
+        row.text, row.finish_reason, row.run = answer.text, answer.finish_reason, answer.run
         return row
 
     def _send_prompt(self, prompt: Prompt, step: int | None) -> Answer:

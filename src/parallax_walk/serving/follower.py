@@ -24,6 +24,7 @@ class FollowerState(msgspec.Struct):
     last_step: int = -1
     # The steps whose directories the follower created, and may therefore delete.
     created_steps: set[int] = set()
+    run: int | None = 1
 
 
 class Follower:
@@ -69,8 +70,16 @@ class Follower:
             if step > state.last_step and format_adapter_name(step) == latest_name:
                 state.last_step = step
                 self._store_state()
-        steps = sorted(item.step for item in versions.data if item.step > state.last_step)
-        for step in steps if state.last_step >= 0 else steps[-1:]:
+        runs = {item.step: item.run for item in versions.data if item.step > state.last_step}
+        for step in sorted(runs)[0 if state.last_step >= 0 else -1 :]:
+            # The engine that reads this directory has loaded one base model.
+            if state.last_step >= 0 and runs[step] != state.run:
+                raise ConfigurationError(
+                    f"{self._directory} follows run {state.run}, and step {step} belongs to run "
+                    f"{runs[step]}; start the serving engine on that run's base model, and follow "
+                    "into another output directory"
+                )
+            state.run = runs[step]
             self._deliver_version(step)
             yield step
 

@@ -11,7 +11,11 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from parallax_walk.engine.versions.review import get_loss_source, list_comparable_sources
+from parallax_walk.engine.versions.review import (
+    get_loss_source,
+    get_measured_initial,
+    list_comparable_sources,
+)
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.protocol.versions import Review, Version
 from parallax_walk.serving.backend import NodeBackend
@@ -239,7 +243,7 @@ def create_sample(records: list[Record], is_complete: bool) -> _Sample:
         compute_mean([visit.loss for visit in visits]),
         compute_mean([visit.held_out_loss for visit in visits]),
     )
-    versions = {last.published, last.review.initial or last.published}
+    versions = {last.published, get_measured_initial(last) or last.published}
     return _Sample(point, versions, last.review, is_complete)
 
 

@@ -138,6 +138,7 @@ def list_facts(card: ModelCard) -> list[tuple[str, str]]:
     site_count = sum(map(bool, card.training_steps_by_site.values()))
     return [
         ("Consortium", f"{card.consortium}, genesis {card.genesis_hash}"),
+        ("Run", str(card.run)),
         ("Step", str(card.step)),
         ("Weights hash", card.weights_hash),
         ("Date", f"{card.date:%Y-%m-%d %H:%M} UTC or earlier"),
@@ -150,7 +151,7 @@ def list_facts(card: ModelCard) -> list[tuple[str, str]]:
 
 def render_card(card: ModelCard) -> str:
     """Return Markdown with the front matter that model hubs read."""
-    bound = "These include steps that a rollback discarded."
+    bound = "These include the steps of earlier runs, and those that a rollback discarded."
     if card.counted_through_step > card.step:
         bound += f" They are upper bounds, counted through step {card.counted_through_step}."
     base_model = msgspec.json.encode(card.base_model).decode()
