@@ -111,7 +111,9 @@ class ReservationTable:
         complete_ids = self.state.complete_ids
         if batch_id <= 0 or batch_id in complete_ids:
             return True
-        is_complete = any(item <= 0 or item in complete_ids for item in self.list_lineage(batch_id))
+        is_complete = self.state.parent_ids.get(batch_id) in complete_ids or any(
+            item <= 0 or item in complete_ids for item in self.list_lineage(batch_id)
+        )
         # Many abandoned children can displace their parent from `complete_ids`.
         is_complete = is_complete or batch_id in map(self.state.parent_ids.get, complete_ids)
         if is_complete:

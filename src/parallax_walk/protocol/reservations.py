@@ -31,11 +31,13 @@ Costs = Annotated[dict[SplitName, CostCurve], msgspec.Meta(min_length=2)]
 
 def compute_bound(curve: CostCurve, order: int) -> float:
     """Return an upper bound of the cost at `order`, which is infinite above the highest order."""
-    upper = min((other for other in curve if other >= order), default=None)
+    if order in curve:
+        return curve[order]
+    upper = min((other for other in curve if other > order), default=None)
     lower = max((other for other in curve if other < order), default=None)
     if upper is None:
         return math.inf
-    if upper == order or lower is None:
+    if lower is None:
         return curve[upper]
     # (order - 1) times a Renyi divergence is convex in the order.
     low, high = ((other - 1) * curve[other] for other in (lower, upper))

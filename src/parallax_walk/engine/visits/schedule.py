@@ -1,6 +1,7 @@
 """Who has a turn when, and when each site starts its visit, as of one entry."""
 
 import dataclasses
+from functools import cached_property
 from itertools import islice
 
 from parallax_walk.engine.context import Context
@@ -44,7 +45,7 @@ class Schedule:
     def has_lookahead(self) -> bool:
         return self._max_depth > 0
 
-    @property
+    @cached_property
     def depth(self) -> int:
         """The manifest's depth, or less at first, for few members or after an overshoot.
 
@@ -61,7 +62,7 @@ class Schedule:
         """No visit starts on weights that will be older than this in its turn."""
         return get_max_start_age(self._max_depth)
 
-    @property
+    @cached_property
     def interval_s(self) -> float:
         """The expected time between updates."""
         return max(self.pace.interval_s, self.turnaround_s / (self.depth + 1))
