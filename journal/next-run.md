@@ -33,11 +33,21 @@ The wrong combination is silent when two runs have adapters of one shape, so no 
 - The run's budget is a range of spent shares, planned like a whole budget. Planning on the lifetime curve would give a late run only the
   small allowances of its tail. The start is in the budget file and not in the reservation, so losing the file moves the run's cap. The patients' limit does not depend on it.
 
+## On real nodes
+
+Three nodes on two busy cores, set up from the operator guide, went from `pythia-14m` at rank 8 to `distilgpt2` at rank 2, with privacy and `auto` lookahead. This was one run, measured.
+One site was killed before the push, and started again. The run began 37 s after the push, which includes that outage and two evaluations of the old run. Versions of both runs were exported with their own base model, and a query of the
+old one was refused. With a share of 0.02 from 25.5% spent, the trainer reported its cap of 27.0%.
+
+The first answers of the new run took 42 and 53 s, because the inference worker runs at a low priority and had to load the model. Loading it ahead would
+remove that, at the cost of a third model in memory.
+
 ## What went wrong
 
 - **A stall under lookahead, older than runs.** One of the first random schedules never committed the run's record. After a restart, the acceptors had the
   target's file but had not verified it. The pushed diff put the weights in memory, so nothing loaded the file, and nobody voted. A rollback takes the same path.
   The log now writes such weights again.
 - **The timeout started at a site's first turn,** so it began anew as the token moved. It now starts when the site learns of the order.
+- **`export --follow` was overlooked at first.** It would have loaded the new run's adapter into a vLLM server that still had the old base model. It now ends at another run.
 - **One more field in `Version` failed five simulator tests** that have nothing to do with runs. An unused field did the same without this change: those tests hold for
   one sequence of record hashes. Records of a first run therefore leave the field out, and keep their bytes. Why those tests are so sensitive was not investigated.

@@ -64,9 +64,13 @@ def print_json(value: object) -> None:
     typer.echo(msgspec.json.format(msgspec.json.encode(value)))
 
 
-def print_table(rows: list[tuple[str, ...]]) -> None:
+def format_table(rows: list[tuple[str, ...]]) -> str:
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    print_text("\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows))
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
+
+
+def print_table(rows: list[tuple[str, ...]]) -> None:
+    print_text(format_table(rows))
 
 
 def print_text(text: str, err: bool = False) -> None:

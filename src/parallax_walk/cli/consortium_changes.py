@@ -17,9 +17,7 @@ from parallax_walk.cli.admin_options import (
     open_authority,
     print_result,
 )
-from parallax_walk.cli.api_options import (
-    JsonOption,
-)
+from parallax_walk.cli.api_options import JsonOption
 from parallax_walk.errors import ConfigurationError
 
 if TYPE_CHECKING:

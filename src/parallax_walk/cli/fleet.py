@@ -25,14 +25,11 @@ def show_fleet(
 
 
 def format_fleet(sites: list[FleetSite]) -> str:
-    rows = [_HEADER, *map(_format_site, sites)]
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    lines = ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
     releases = Counter(site.release or "unknown" for site in sites).most_common()
     problems = Counter(problem for site in sites for problem in site.problems.items())
     return "\n".join(
         [
-            *lines,
+            options.format_table([_HEADER, *map(_format_site, sites)]),
             "",
             f"Sites with problems: {sum(bool(site.problems) for site in sites)} of {len(sites)}.",
             *(f"{code} ({count}): {text}" for (code, text), count in problems.items()),

@@ -32,9 +32,7 @@ def list_versions(
             (str(version.step), run, version.weights_hash[:12], loss, accuracy, evidence, labels)
         )
     columns = [column for column in zip(*rows, strict=True) if any(column[1:])]
-    cells = [[cell.ljust(max(map(len, column))) for cell in column] for column in columns[1:]]
-    lines = (f"{step:>9}  {'  '.join(row)}" for step, *row in zip(columns[0], *cells, strict=True))
-    options.print_text("\n".join(line.rstrip() for line in lines))
+    options.print_table([(f"{step:>9}", *row) for step, *row in zip(*columns, strict=True)])
 
 
 def _describe_evidence(version: VersionStatus) -> str:
