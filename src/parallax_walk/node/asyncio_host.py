@@ -102,14 +102,18 @@ class AsyncioHost:
         self.clock = Scheduler()
         self.disk = ThreadedDisk(store, self.clock)
         self.signer = Ed25519Signer(config)
-        self._compute_executor = RetryingExecutor(
-            COMPUTE_THREAD_COUNT, "compute", initializer=_lower_thread_priority
+        # Whether other sites wait for this one's jobs, which then keep the event loop's priority.
+        self.is_log_site: Callable[[], bool] = lambda: True
+        self._compute_executor = RetryingExecutor(COMPUTE_THREAD_COUNT, "compute")
+        self._background_executor = RetryingExecutor(
+            COMPUTE_THREAD_COUNT, "background", initializer=_lower_thread_priority
         )
 
     def close(self) -> None:
         """Wait for the queued writes, and run no more callbacks."""
         self.clock.is_closed = True
         self._compute_executor.shutdown(cancel_futures=True)
+        self._background_executor.shutdown(cancel_futures=True)
         self.disk.close()
 
     def send_frame(self, neighbor: int, frame: bytes, priority: int) -> None:
@@ -118,7 +122,8 @@ class AsyncioHost:
     def run_compute(
         self, function: Callable[[], T], callback: Callable[[T | ParallaxError], None]
     ) -> None:
-        self.clock.submit_job(self._compute_executor, function, callback)
+        executor = self._compute_executor if self.is_log_site() else self._background_executor
+        self.clock.submit_job(executor, function, callback)
 
     def log_event(self, event: Event) -> None:
         logger.log(LOG_LEVELS[event.severity], event.name, extra={"fields": event.get_fields()})
