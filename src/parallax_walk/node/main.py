@@ -79,6 +79,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         host = AsyncioHost(config, store)
         stack.callback(_close_host, host)
         site = SiteEngine(host, config.site_id, signed_manifest, config.retained_version_count)
+        host.is_log_site = lambda: site.replica.is_acceptor_site or site.diff_log.is_following
         manifest = site.context.manifest
         create_runtime_directory()
         config = add_budget_copies(config, manifest.genesis.hash)
