@@ -6,7 +6,8 @@ The recovery time of a fault runs to the first save of an update that was propos
 less that update's training time. A save of an earlier proposal would not show a recovery.
 
 With --lookahead-depth, the token can pass several sites before it meets the fault, and no training
-is subtracted. The recovery time is then the longest wait for a save until the next fault.
+is subtracted. The recovery time is then the longest time between two saves until the next fault,
+and acceptors fail too.
 """
 
 import argparse
@@ -14,7 +15,9 @@ import asyncio
 import json
 import random
 import time
+from bisect import bisect
 from collections import defaultdict
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -25,14 +28,21 @@ from parallax_walk.testbed.bench import run_bench
 from parallax_walk.testbed.cluster.events import Event, encode_lines
 from parallax_walk.testbed.cluster.local import ClusterOptions
 from parallax_walk.testbed.faults.injector import FaultInjector
+from parallax_walk.testbed.faults.quorum import find_quorum
 from parallax_walk.testbed.report import compute_percentile
 from parallax_walk.testbed.scenario import Fault, FaultKind, load_scenario
 
 WARM_UP_S, COOL_DOWN_S, OUTAGE_S, RECOVERY_TIMEOUT_S = 10.0, 15.0, 15.0, 120.0
 # The delay from a recovery to the next fault, which randomizes the phase of the visit.
 MIN_DELAY_S, MAX_DELAY_S = 0.5, 1.7
+REPORT_FIELDS = (
+    *("violations", "saved_updates", "dropped_visit_share", "epochs"),
+    *("reads_by_kind", "host_cpu_share"),
+)
 KINDS: tuple[FaultKind, ...] = ("kill", "kill", "kill", "pause", "partition")
 ROLES = ("@holder", "@holder", "@receiver")
+# Under lookahead, the walk meets a fault within this time.
+LOOKAHEAD_DELAY_S = 2.0
 recoveries: list[dict[str, Any]] = []
 
 
@@ -40,6 +50,7 @@ class FailoverInjector(FaultInjector):
     """Fires each fault after the recovery from the previous one, so that it hits a live token."""
 
     kinds = KINDS
+    has_lookahead = False
 
     async def run_schedule(self) -> None:
         cluster = self._cluster
@@ -47,8 +58,13 @@ class FailoverInjector(FaultInjector):
         await asyncio.sleep(WARM_UP_S)
         async with asyncio.TaskGroup() as tasks:
             while (t := time.time() - self._start_time) < cluster.scenario.duration_s - COOL_DOWN_S:
-                kind, role = generator.choice(self.kinds), generator.choice(ROLES)
-                site_ids = tuple(cluster.resolve_targets([role]))
+                kind = generator.choice(self.kinds)
+                role = generator.choice(("@holder", "@acceptor") if self.has_lookahead else ROLES)
+                if role == "@acceptor":
+                    site_ids = (generator.choice(await find_quorum(cluster)),)
+                    t = time.time() - self._start_time
+                else:
+                    site_ids = tuple(cluster.resolve_targets([role]))
                 row = {"t": t, "kind": kind, "role": role, "sites": site_ids}
                 # This value remains if the run ends before the walk recovers.
                 recoveries.append(row | {"recovery_s": cluster.scenario.duration_s - t})
@@ -56,6 +72,14 @@ class FailoverInjector(FaultInjector):
                 tasks.create_task(self._run_fault(fault, cluster.directory))
                 recoveries[-1]["recovery_s"] = await self._measure_recovery(self._start_time + t)
                 await asyncio.sleep(generator.uniform(MIN_DELAY_S, MAX_DELAY_S))
+                if self.has_lookahead:
+                    await asyncio.sleep(LOOKAHEAD_DELAY_S)
+                    recoveries[-1]["recovery_s"] = self._measure_longest_gap(self._start_time + t)
+
+    def _measure_longest_gap(self, fault_time: float) -> float:
+        times = sorted(item["time"] for item in self._cluster.events if item["event"] == "saved")
+        times = [*times[max(0, bisect(times, fault_time) - 1) :], time.time()]
+        return float(max(later - earlier for earlier, later in pairwise(times)))
 
     async def _measure_recovery(self, fault_time: float) -> float:
         events, start_index = self._cluster.events, len(self._cluster.events)
@@ -103,17 +127,17 @@ def main() -> None:
     parser.add_argument("--kills-only", action="store_true")
     arguments = parser.parse_args()
     FailoverInjector.kinds = ("kill",) if arguments.kills_only else KINDS
+    FailoverInjector.has_lookahead = arguments.lookahead_depth > 0
     scenario = load_scenario(arguments.scenario, arguments.duration_s)
     scenario = msgspec.structs.replace(scenario, seed=arguments.seed, faults=())
-    options = ClusterOptions(proxy_all_links=True, lookahead_depth=arguments.lookahead_depth)
+    options = ClusterOptions(
+        proxy_all_links=not arguments.kills_only, lookahead_depth=arguments.lookahead_depth
+    )
     report = uvloop.run(
         run_bench(scenario, arguments.output_directory, options, injector_type=FailoverInjector)
     )
-    if arguments.lookahead_depth:
-        for row, stall_s in zip(recoveries, report["stalls_s"], strict=True):
-            row["recovery_s"] = stall_s
     (arguments.output_directory / "recoveries.jsonl").write_bytes(encode_lines(recoveries))
-    for name in ("violations", "saved_updates", "epochs", "reads_by_kind", "host_cpu_share"):
+    for name in REPORT_FIELDS:
         print(f"{name}: {json.dumps(report[name])}")
     print_summary(recoveries)
 

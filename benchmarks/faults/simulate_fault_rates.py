@@ -6,6 +6,7 @@ All faults continue from one warm-up, each in a forked process, so `none` is the
 A fault is KIND:TARGET, or `churn`: 5% of the sites stay down, and another reboots every 10 s.
 `link` and `links` make the busiest link or all links of the target 50 times slower than declared,
 `disk` makes its writes take about a second, and `suspend` stops it for 1.85 s of every 2 s.
+`kill` shows what the network can do without the target.
 """
 
 import argparse
@@ -80,6 +81,8 @@ def inject_fault(world, fault, link_sizes):
         world.loop.run_script(reboot_sites(world))
     elif kind == "suspend":
         world.loop.run_script(suspend_site(world, site))
+    elif kind == "kill":
+        world.stop_site(site, is_silent=False)
     elif kind == "disk":
         world.machines[site].disk_slowdown = plane.GRAY_DISK_SLOWDOWN
     elif kind != "none":
@@ -88,6 +91,11 @@ def inject_fault(world, fault, link_sizes):
         for end in map(ends.get, {"link": neighbors[:1], "links": neighbors}[kind]):
             end.bytes_per_s = end.peer.bytes_per_s = end.bytes_per_s / plane.GRAY_LINK_SLOWDOWN
     return site
+
+
+def list_slow_links(world):
+    known = {x: host.engine.context.topology.advertisements[x] for x, host in world.hosts.items()}
+    return [(other, site) for site, item in known.items() for other, _ in item.slow_links]
 
 
 def measure_fault(world, fault, link_sizes, arguments):
@@ -112,6 +120,7 @@ def measure_fault(world, fault, link_sizes, arguments):
         f"{fault:20} site {site}: {sum(rates) / len(rates):.2f} updates/s "
         f"({' '.join(f'{rate:.1f}' for rate in rates)}), longest gap {gap_s:.1f} s,",
         ", ".join(f"{counts[name]} {name}" for name in names),
+        f"; slow links {list_slow_links(world)}",
         flush=True,
     )
 

@@ -33,6 +33,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.storage.ledger_reader import read_ledger
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import Scenario, create_scenario
+from parallax_walk.testbed.simulator.thresholds import get_answer_count
 
 LIVENESS_TIMEOUT_S = 120.0
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=20)
@@ -210,12 +211,20 @@ class CheckedCluster(LocalCluster):
                 is_complete = status["reachable_count"] == len(self.members)
                 lacks_tables = is_complete and "too few members have answered" in str(status)
                 poll_counts[site_id] = poll_counts.get(site_id, 0) + 1 if lacks_tables else 0
-                if "the consortium was recovered since" in str(status) or poll_counts[site_id] > 8:
-                    await self._declare_budget(site_id)
+                if "the consortium was recovered since" in str(status):
+                    await self._declare_budget(site_id, may_lack_tables=False)
+                elif poll_counts[site_id] > 8:
+                    await self._declare_budget(site_id, self._has_too_few_intact_members())
 
-    async def _declare_budget(self, site_id: str) -> None:
+    def _has_too_few_intact_members(self) -> bool:
+        """Return whether the last fault has left fewer members their state than can replace."""
+        started_at = max((fault.started_at for fault in self.history.faults), default=math.inf)
+        lost = {site for site, lost_at in self.history.state_losses if lost_at >= started_at}
+        return len(set(self.members) - lost) < get_answer_count(len(self.members))
+
+    async def _declare_budget(self, site_id: str, may_lack_tables: bool) -> None:
         is_restored = any(site == site_id for site, _ in self.history.state_losses)
-        is_expected = is_restored or site_id in self.undeclared_site_ids
+        is_expected = is_restored or may_lack_tables or site_id in self.undeclared_site_ids
         self.history.check_condition(is_expected, "no operator", f"{site_id} needs a declaration")
         budgets = [
             msgspec.structs.asdict(sample.privacy_budget)
