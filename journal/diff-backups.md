@@ -28,7 +28,9 @@ A receiver and an author that both stop at the handoff leave the same gap.
 - **Evidence precedes the save.** A round reports its five keepers only if every update up to its record has a receipt from outside the log. Otherwise it reports none,
   and the receivers take the path that already existed for too few keepers: they store complete weights. No new state is written.
 - **A coordinator needs no handover.** Every log site notes the updates since the last such round. A new coordinator asks their authors and receivers again.
-  If it has missed a record, or the configuration has changed, it has one site store complete weights.
+  If a diff stays without a receipt, or the configuration has changed, it has one site store complete weights.
+- **Receipts link by the hashes of their bases.** At first the coordinator matched them with its own records, and took a record that a certificate had overtaken for a gap. On 300 loaded nodes,
+  the rounds then reported no keepers for seconds, and a hundred receivers fetched complete weights at once.
 - **Deletion is decided by one disk.** A site deletes a diff only when it has verified weights that contain it and are on the witnessed line. Certified weights would not do:
   a replacement can abandon them and reuse their steps. So for every update, a site that once had its diff has the diff or later weights, and the newest such weights plus all
   later diffs rebuild the chain. This needs no message and no timeout. Every site downloads each version anyway. Without versions it fetches a snapshot for every

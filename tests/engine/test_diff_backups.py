@@ -3,6 +3,7 @@
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.consensus.backup_tracker import BackupTracker
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.messages import WeightsRequest
 from parallax_walk.status import PauseCause
@@ -128,3 +129,30 @@ def test_diffs_are_released_without_versions_and_still_rebuild_the_weights():
     saved = wipe_log_sites(simulation)
     simulation.expect_resumption()
     assert not list_lost_steps(simulation, saved)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a receiver has only its own diffs")
+def test_recovery_keeps_the_saves_of_the_only_site_with_a_disk():
+    simulation = create_simulation()
+    site = simulation.list_others(list_keepers(simulation))[0]
+    saved = [x for x in simulation.checker.saved.values() if x.next_holder.site == site]
+    simulation.wipe_sites(simulation.list_others([site]))
+    simulation.start_sites(simulation.sites)
+    simulation.run_recover()
+    assert not list_lost_steps(simulation, saved)
+
+
+def test_records_that_the_coordinator_has_missed_need_no_complete_weights(monkeypatch):
+    record_commits = BackupTracker._record_commits
+
+    def record_some_commits(tracker, records):
+        last = records[-1]
+        sites = {*dict(last.child_acceptors), last.learner}
+        kept = [x for x in records[:-1] if x.slot % 2 or {x.author, x.next_holder.site} & sites]
+        record_commits(tracker, [*kept, last])
+
+    monkeypatch.setattr(BackupTracker, "_record_commits", record_some_commits)
+    simulation = create_simulation(24, depth=20)
+    traffic = Traffic(simulation)
+    simulation.wait_for_saves(60, timeout_s=3)
+    assert not traffic.list_messages(WeightsBackupRequest | WeightsRequest)

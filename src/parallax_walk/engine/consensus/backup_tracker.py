@@ -20,6 +20,8 @@ from parallax_walk.protocol.saves import get_diff_hash
 
 # The wait for a receipt, beside the time of the transfer. It doubles with each request.
 RECEIPT_TIMEOUT_S, MAX_BACKOFF_EXPONENT = 0.3, 4
+# After this long without a backup of one diff, a site stores complete weights instead.
+MAX_DIFF_WAIT_S = 3.0
 # The oldest updates without a backup for which requests are sent at a time.
 MAX_REQUEST_COUNT = 64
 # The requests are spread over this many of the nearest sites.
@@ -31,6 +33,7 @@ class _Update:
     record: Record
     # None if this site has missed it, or the update has no staged diff.
     parent: Record | None
+    committed_at: float
     waiting_since: float
     request_count: int = 0
 
@@ -46,8 +49,8 @@ class BackupTracker:
         self._backed_up_step = 0
         # The committed updates after that, by step.
         self._updates: dict[int, _Update] = {}
-        # The results of the diffs with a receipt, which can precede the commit. Oldest first.
-        self._stored_hashes: dict[bytes, None] = {}
+        # By the hash of their weights, oldest first. A receipt can precede the commit.
+        self._receipts: dict[bytes, BackupStored] = {}
         self._last_record = replica.anchor
         self._weights_requested_at, self._weights_request_count = -math.inf, 0
         replica.add_commit_listener(self._record_commits)
@@ -71,10 +74,11 @@ class BackupTracker:
         """The coordinator calls this in every poll."""
         if self.has_backup(self._replica.anchor) or not self.can_create_backup():
             return
-        first = self._updates.get(self._backed_up_step + 1)
-        if first is None or first.parent is None:
+        first = next(iter(self._updates.values()), None)
+        waited_s = self._context.get_time() - first.committed_at if first else math.inf
+        if waited_s > (MAX_DIFF_WAIT_S if first and first.parent else RECEIPT_TIMEOUT_S):
             self._request_weights()
-        updates, stored = self._updates.values(), self._stored_hashes
+        updates, stored = self._updates.values(), self._receipts
         missing = (x for x in updates if x.record.weights_hash not in stored)
         for update in islice(missing, MAX_REQUEST_COUNT):
             if update.parent is not None:
@@ -112,13 +116,9 @@ class BackupTracker:
 
     def _choose_site(self, index: int) -> int:
         """Return one of the nearest sites outside the log, preferring those without a fault."""
-        context, known = self._context, self._context.topology.advertisements
+        context = self._context
         sites = context.topology.get_view().durable - list_log_sites(self._replica.latest.chain)
-        healthy = [
-            site
-            for site in sites
-            if not (known[site].has_slow_disk or known[site].is_unstable or known[site].is_saving)
-        ]
+        healthy = [site for site in sites if not context.topology.is_impaired(site)]
         size = context.snapshot_size
         nearest = sorted(healthy or sites, key=lambda x: (context.network.get_cost_s(x, size), x))
         return nearest[index % min(len(nearest), BACKUP_SITE_COUNT)]
@@ -129,6 +129,7 @@ class BackupTracker:
             # A replacement or a recovery can abandon updates, and follow the loss of any disk.
             self._backed_up_step = 0
             self._updates.clear()
+            self._receipts.clear()
         chain = self._replica.latest.chain
         if self._context.site not in list_log_sites(chain) or not has_log(self._context, chain):
             self._updates.clear()
@@ -136,35 +137,44 @@ class BackupTracker:
         for record in records:
             if record.step > self._backed_up_step and record.step not in self._updates:
                 is_diff = record.parent_hash == parent.hash and get_diff_hash(record) is not None
-                update = _Update(record, parent if is_diff else None, self._context.get_time())
-                self._updates[record.step] = update
+                now = self._context.get_time()
+                self._updates[record.step] = _Update(record, parent if is_diff else None, now, now)
             parent = record
         while len(self._updates) > MAX_LAG_COUNT:
             del self._updates[next(iter(self._updates))]
         self._advance_step(0)
 
     def _receive_receipt(self, origin: int, receipt: BackupStored) -> None:
-        anchor, update = self._replica.anchor, self._updates.get(receipt.step)
         if origin in list_log_sites(self._replica.latest.chain):
             return
-        step = self._backed_up_step
-        if not receipt.is_complete:
-            self._stored_hashes[receipt.weights_hash] = None
-            if len(self._stored_hashes) > 2 * MAX_LAG_COUNT:
-                del self._stored_hashes[next(iter(self._stored_hashes))]
-            self._advance_step(0)
-        elif (record := update.record if update else anchor).weights_hash == receipt.weights_hash:
-            self._weights_request_count = 0
-            self._advance_step(record.step)
+        step, known = self._backed_up_step, self._receipts.get(receipt.weights_hash)
+        if known is None or known.base_hash is not None:
+            self._receipts[receipt.weights_hash] = receipt
+        if len(self._receipts) > 2 * MAX_LAG_COUNT:
+            del self._receipts[next(iter(self._receipts))]
+        update = self._updates.get(receipt.step)
+        record = update.record if update else self._replica.anchor
+        is_complete = receipt.base_hash is None and record.weights_hash == receipt.weights_hash
+        self._advance_step(record.step if is_complete else 0)
         if step != self._backed_up_step:
             self._context.request_poll()
 
     def _advance_step(self, min_step: int) -> None:
-        step, updates = max(self._backed_up_step, min_step), self._updates
-        while (update := updates.get(step + 1)) and update.parent is not None:
-            if update.record.weights_hash not in self._stored_hashes:
+        self._backed_up_step = max(self._backed_up_step, min_step)
+        while update := next(iter(self._updates.values()), None):
+            if not self._has_receipts(update.record):
+                return
+            self._backed_up_step = max(self._backed_up_step, update.record.step)
+            del self._updates[update.record.step]
+            self._weights_request_count = 0
+
+    def _has_receipts(self, record: Record) -> bool:
+        """Follow the bases of the diffs, since a certificate can overtake the records before it."""
+        weights_hash: bytes | None = record.weights_hash
+        for step in range(record.step, self._backed_up_step, -1):
+            if weights_hash is None:
                 break
-            step += 1
-        self._backed_up_step = step
-        while updates and next(iter(updates)) <= step:
-            del updates[next(iter(updates))]
+            if (receipt := self._receipts.get(weights_hash)) is None or receipt.step != step:
+                return False
+            weights_hash = receipt.base_hash
+        return True

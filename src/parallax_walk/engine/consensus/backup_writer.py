@@ -56,16 +56,18 @@ class BackupWriter:
         for record, deadline in list(self._deadlines.items()):
             if self._log.is_logged(record):
                 del self._deadlines[record]
-                self._send_receipt(record, is_complete=False)
+                self._send_receipt(record)
             elif now > deadline:
                 del self._deadlines[record]
             else:
                 self._log.require_diff(record)
         target = self._requested_target
-        if now < self._requested_until or self._weights.is_transferring("backup"):
+        if target.committed and self._is_under_way(target.committed.anchor.weights_hash):
+            self._requested_until = now + self._weights.get_stall_timeout_s()
+        if now < self._requested_until:
             if stored := self._store_snapshot(target, self._replica.committed):
                 self._requested_until = -math.inf
-                self._send_receipt(stored, is_complete=True)
+                self._send_receipt(stored)
         else:
             target.committed = None
         if now - self._compacted_at > RELEASE_DELAY_S and self._has_excess_diffs():
@@ -73,6 +75,11 @@ class BackupWriter:
                 self._compacted_at = now
         else:
             self._compaction_target.committed = None
+
+    def _is_under_way(self, weights_hash: bytes) -> bool:
+        weights = self._weights
+        is_at_hand = weights.get(weights_hash) or weights.has_version(weights_hash)
+        return bool(is_at_hand) or weights.is_transferring("backup")
 
     def _has_excess_diffs(self) -> bool:
         """Without new versions, nothing else would release the diffs."""
@@ -119,9 +126,10 @@ class BackupWriter:
             self._weights.files.save(entry, as_snapshot=True)
         return None
 
-    def _send_receipt(self, record: Record, is_complete: bool) -> None:
+    def _send_receipt(self, record: Record) -> None:
         if (site := self._coordinator.find_coordinator()) is not None:
-            message = BackupStored(record.step, record.weights_hash, is_complete)
+            base_hash = self._weights.get_file_bases()[record.weights_hash]
+            message = BackupStored(record.step, record.weights_hash, base_hash)
             self._context.network.send(site, message)
 
     def _receive_diff_request(self, origin: int, request: DiffBackupRequest) -> None:

@@ -54,11 +54,11 @@ class WeightsBackupRequest(Message, frozen=True, tag=76):
 
 
 class BackupStored(Message, frozen=True, tag=77):
-    """The sender's disk has the diff that leads to these weights, or all of them."""
+    """The sender's disk has the diff from `base_hash` to these weights, or else a snapshot."""
 
     step: int
     weights_hash: bytes
-    is_complete: bool
+    base_hash: bytes | None
 
 
 class StoredDiffRequest(Message, frozen=True, tag=78):
