@@ -22,7 +22,8 @@ from parallax_walk.protocol.forks import is_root
 from parallax_walk.protocol.records import Kind
 from parallax_walk.status import REKEY_FIX, PauseCause
 
-MIN_REPORTED_SKIP_COUNT = 4
+# Skipped visits are a pause after this many records, and this long, without an update.
+MIN_REPORTED_SKIP_COUNT, MIN_REPORTED_SKIP_S = 4, 10.0
 ALTERNATIVES_ADVICE = (
     "; the named sites are one choice that ends the pause, and fewer or other sites may be "
     "enough, so start all that you can"
@@ -181,7 +182,8 @@ def _find_idle_cause(site: SiteEngine) -> Pause | None:
         reason = f"no reachable site is ready to train{advice}"
         return Pause(PauseCause.NO_TRAINER, reason, untrainable, 1)
     record_count = anchor.slot - site.replica.step_slot
-    if anchor.kind is Kind.SKIP and record_count >= MIN_REPORTED_SKIP_COUNT:
+    is_lasting = context.get_time() - site.replica.step_changed_at >= MIN_REPORTED_SKIP_S
+    if anchor.kind is Kind.SKIP and record_count >= MIN_REPORTED_SKIP_COUNT and is_lasting:
         reason = (
             f"sites skip their visits, and the last {record_count} records hold no update; "
             f"see the visit_failed log event of {context.get_site_id(anchor.author)}"
