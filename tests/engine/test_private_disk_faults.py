@@ -75,7 +75,9 @@ def test_slow_budget_disk_alone_takes_less_than_a_third_of_the_walk_time():
 @pytest.mark.parametrize("state_disk_slowdown", [1.0, 1e9])
 def test_charge_that_hangs_after_the_last_state_write_ends_the_visit(state_disk_slowdown):
     simulation = create_private_simulation()
-    simulation.hosts[1].trainer.start_visit = lambda *_: None
-    simulation.loop.run_for(5)
+    hung_visits = []
+    simulation.hosts[1].trainer.start_visit = lambda *arguments: hung_visits.append(arguments)
+    assert simulation.loop.run_until(lambda: hung_visits, 5)
+    simulation.loop.run_for(4)
     simulation.machines[1].disk_slowdown = state_disk_slowdown
     simulation.wait_for_saves(3, timeout_s=timeouts.WRITE_TIMEOUT_S)
