@@ -116,7 +116,6 @@ def test_slowdown_of_all_sites_does_not_multiply_the_running_visits(slowdown):
     assert simulation.event_counts["early_visit_dropped"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="paths ignore measured throughput")
 def test_relay_with_undeclared_slow_links_leaves_the_others_their_rate():
     options = {"link_offsets": (1, 2, 5), "link_mbit_s": 100, "parameter_count": 20_000}
     simulation = create_simulation(20, 4, **options)

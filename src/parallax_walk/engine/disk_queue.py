@@ -16,6 +16,8 @@ SLOW_WRITE_COUNT = 2
 SLOW_WRITE_S, SLOW_BYTES_PER_S = 2.0, 10e6
 # An idle disk counts as slow for this long after such a write.
 SLOW_LIFETIME_S = 60.0
+# After a write that took the first time, the next batch waits for the second.
+COSTLY_WRITE_S, BATCH_DELAY_S = 0.5, 0.1
 HUNG_MESSAGE = f"a disk operation has not completed within {timeouts.WRITE_TIMEOUT_S:g} s"
 SLOW_MESSAGE = "disk writes take seconds each, so this site trains less often and votes late"
 
@@ -36,6 +38,9 @@ class DiskQueue:
         self._running_s = 0.0
         self._measured_at = self._written_at = host.clock.get_time()
         self._slow_write_count = 0
+        # The duration of the last write, beyond that of its bytes on a slow disk.
+        self._write_delay_s = 0.0
+        self._batch_callback: Callable[[], None] | None = None
 
     @property
     def is_hung(self) -> bool:
@@ -46,6 +51,27 @@ class DiskQueue:
         is_recent = self._measured_at - self._written_at < SLOW_LIFETIME_S
         return self._slow_write_count >= SLOW_WRITE_COUNT and is_recent
 
+    @property
+    def has_costly_writes(self) -> bool:
+        return self._write_delay_s > COSTLY_WRITE_S
+
+    def schedule_batch(self, callback: Callable[[], None]) -> None:
+        """Call `callback`, which starts a write, as late as possible if writes are costly.
+
+        The write then includes the changes that come meanwhile, such as answers to the last one.
+        """
+        if not self.has_costly_writes:
+            callback()
+        elif self._batch_callback is None:
+            self._batch_callback = callback
+            if not self._pending_count:
+                self._host.clock.call_later(BATCH_DELAY_S, self._start_batch)
+
+    def _start_batch(self) -> None:
+        if not self._pending_count and (callback := self._batch_callback):
+            self._batch_callback = None
+            callback()
+
     def run_write(
         self,
         function: Callable[[], T],
@@ -55,7 +81,8 @@ class DiskQueue:
         """Run a write, which is never refused. Each caller has at most one at a time."""
 
         def finish_write(result: T | ParallaxError, duration_s: float) -> None:
-            is_slow = duration_s > SLOW_WRITE_S + byte_count / SLOW_BYTES_PER_S
+            self._write_delay_s = duration_s - byte_count / SLOW_BYTES_PER_S
+            is_slow = self._write_delay_s > SLOW_WRITE_S
             self._slow_write_count = self._slow_write_count + 1 if is_slow else 0
             self._written_at = self._measured_at
             callback(result)
@@ -110,6 +137,9 @@ class DiskQueue:
             self._measure_time()
             duration_s, self._running_s = self._running_s, 0.0
             self._pending_count -= 1
+            if batch_callback := self._batch_callback:
+                self._batch_callback = None
+                batch_callback()
             callback(result, duration_s)
 
         self._measure_time()

@@ -12,6 +12,8 @@ MIN_SUSPENSION_COUNT = 2
 MIN_TICK_DELAY_S = 0.5
 # A process that has run for this long without a suspension is stable again.
 STABLE_RUN_S = 5.0
+# A process has handled the messages of its suspension within this time.
+BACKLOG_DURATION_S = 0.1
 
 
 class SuspensionMonitor:
@@ -20,6 +22,7 @@ class SuspensionMonitor:
         self._suspension_count = 0
         self._resumed_at = float("-inf")
         self._outage_started_at: float | None = None
+        self._duration_s = 0.0
 
     @property
     def is_unstable(self) -> bool:
@@ -32,6 +35,10 @@ class SuspensionMonitor:
         """Whether the length of the current run matters, which needs frequent polls."""
         return self._get_time() - self._resumed_at < STABLE_RUN_S
 
+    def get_message_delay_s(self) -> float:
+        """Return for how long a suspension may have held the message that is being handled."""
+        return self._duration_s if self._get_time() - self._resumed_at < BACKLOG_DURATION_S else 0.0
+
     def record_suspension(self, polled_at: float) -> None:
         """Call this when the process resumes. `polled_at` is the time of its previous poll."""
         now = self._get_time()
@@ -39,7 +46,7 @@ class SuspensionMonitor:
         if run_s >= min(duration_s, STABLE_RUN_S):
             self._suspension_count = 0
         self._suspension_count += 1
-        self._resumed_at = now
+        self._resumed_at, self._duration_s = now, duration_s
 
     def set_link_outage(self, has_outage: bool) -> None:
         if has_outage:

@@ -8,6 +8,7 @@ from parallax_walk.engine.consensus.backup_tracker import BackupTracker
 from parallax_walk.engine.consensus.member_calls import MemberCalls
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.lag import may_lack_log
 from parallax_walk.engine.log.recipients import has_log
 from parallax_walk.engine.messages import KeepWeights, WeightsKept
 from parallax_walk.protocol.chain import Chain
@@ -54,12 +55,14 @@ class Coordinator:
         """Return the first acceptor with the fastest links, preferring those without a fault."""
         topology, get_rate = self._context.topology, self._context.network.get_path_rate
         durable, known = topology.get_view().durable, topology.advertisements
+        chain = self._replica.latest.chain
+        is_logged = has_log(self._context, chain)
         return min(
             (site for site, _ in self._replica.anchor.child_acceptors if site in durable),
             key=lambda site: (
                 known[site].is_unstable,
                 bool(known[site].congested_neighbors),
-                known[site].is_lagging,
+                known[site].is_lagging or (is_logged and may_lack_log(chain.anchor, site)),
                 -get_rate(site),
                 site,
             ),

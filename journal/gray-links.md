@@ -1,0 +1,60 @@
+# Gray links, sites and disks under lookahead
+
+## Problem
+
+A relay whose links carried a fiftieth of their declared rate left the walk a third of its rate. Paths are planned from declared rates, and the best-connected site relays the most
+checkpoints and diffs. The existing check needs a round trip of 4 s, which a link at 6 Mb/s never shows, and it finds one link at a time.
+
+## Measuring a link
+
+| Option | |
+|---|---|
+| A probe behind the data, echoed by the neighbor | Two more frames a second on every busy link, about 80 for each update at 600 sites (modeled) |
+| Counters of bytes in the status message | Takes 2 to 4 s, and a dropped frame looks like a backlog for good |
+| One-way delay against the best recent frame | Needs the ratio of the two clocks. An error in it looks like a lasting delay |
+| The kernel's delivery rate | The simulator would no longer run the code that ships |
+| **The spacing of frames that were queued together** | Nine bytes in each frame of diffs and weights |
+
+A frame carries the time at which the last relay queued it. If two frames were queued together and arrive far apart, this link spaced them, not an earlier one. The sender's interval counts twice,
+so no clock's rate matters. A stalled receiver sees one late frame and then fast ones, which end the run. A link that carries only single frames with pauses is not measured, and delays only those.
+
+The measured rate replaces the declared one in everyone's search for paths, so a detour is taken exactly when it is faster. Three more rules use it:
+
+- Two slow links at one site limit all of its links. Otherwise the paths would try its other ten, one after the other.
+- A checkpoint whose path turns out slow is requested again, like one whose path is lost.
+- Such a site is replaced as an acceptor, sends no checkpoints, and the token does not wait for its visit.
+
+Debts still use the declared rate. The measured one would have excused exactly the delays that they exist for.
+
+## Suspended sites and slow disks
+
+With lookahead, a site sees no record before its turn, so it could not time its handoff, and a suspended site was hardly ever charged. One that takes the token at the moment of resuming now
+charges itself the suspension, if that exceeds the time between updates.
+
+An acceptor whose writes take a second caught up after each one, which reset its measure of lag. Time behind now accumulates, and time in step pays off half as much.
+
+A newly named acceptor may still be downloading the weights, and reports that only after 5 s. On real nodes, cohorts that chose it as their source timed out, and the token waited for them.
+Until then it now ranks last as a source and as the coordinator.
+
+## Results
+
+Simulated with `benchmarks.faults.simulate_fault_rates`: 72 sites in six regions, a 16 MB adapter, depth 20, visits of 2 s, one run each. Updates a second in three consecutive windows
+of 15 or 20 s from the start of the fault. Without a fault they are 6.9, and with the hub killed 6.7.
+
+| Fault | Before | Measured rates alone | All rules |
+|---|---|---|---|
+| The hub's busiest link | 3.7, 2.7, 5.0 | 6.4, 6.5, 6.9 | |
+| All links of the hub | 3.4, 1.4, 2.0 | 6.1, 6.0, 6.7 | |
+| All links of an acceptor | 3.2, 2.9, 2.7 | 5.5, 6.1, 6.1 | 5.5, 6.2, 6.8 |
+| The coordinator's writes take a second | 5.7, 6.2, 6.6 | | 5.7, 6.8, 6.8 |
+| The coordinator is suspended 92% of the time | 5.5, 6.3, 6.3 | | 5.4, 6.1, 7.2 |
+| The hub is suspended | 5.1, 5.9, 5.9 | | 5.0, 6.3, 6.4 |
+
+The first window loses a fifth to the detection and to the transfers that were under way. From the third on, every fault but the suspended hub keeps 95%.
+
+## A slow disk that every quorum needs
+
+Among four sites, one with writes of 1.4 s, a version took 45 s (simulated, mean of seven). It needs two witnessed records, one for the evaluators' reservations and one for the verdict,
+and each waited behind a queue of superseded weights. Such a disk now gets only the newest weights, its database write is assembled when the disk is free instead of when it is queued, and
+the evaluator keeps its baseline in memory. That gives 28 s (mean of eleven). The first rule alone gave 34 s in one interval, and the second changed little without the third.
+The expected failure asks for 20 s, which 0.5.0 reached without witness rounds. Each record still takes five or six of that disk's writes.

@@ -1,0 +1,97 @@
+"""Measuring incoming links that carry far less than their declared rate.
+
+Frames that were queued together arrive at the link's true rate, so the measurement needs no
+message of its own. See journal/gray-links.md.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from parallax_walk.engine.host import Clock
+
+# A frame is late if it took this many times as long as declared, beyond the scheduling delay.
+# Other flows share the uplinks at both ends.
+SLOWDOWN_RATIO, SCHEDULING_DELAY_S = 8, 0.02
+# The time between two frames on the sender's clock counts this many times, which allows for drift.
+MAX_CLOCK_RATE_RATIO = 2
+# A link is slow after either number of late frames, if they took at least that time in all. A
+# stalled process causes one late frame, and then fast ones.
+MIN_EVIDENCE = ((3, 0.5), (2, 2.0))
+# A frame that is this many times faster than the late ones, or this long without one, ends a run.
+FAST_FRAME_RATIO, RUN_TIMEOUT_S = 4, 10.0
+# A rate holds for this long after its last measurement, because an avoided link gives none. The
+# time doubles, up to the limit, whenever the link is slow again soon after it.
+LIFETIME_S, MAX_LIFETIME_S = 120.0, 960.0
+
+# Pairs of a neighbor and the measured bytes per second from it.
+SlowLinks = tuple[tuple[int, float], ...]
+
+
+@dataclass(slots=True)
+class _Link:
+    # The last frame's times, on the neighbor's clock and on this one.
+    sent_at: float = -math.inf
+    received_at: float = -math.inf
+    # The current run of late frames.
+    late_count: int = 0
+    late_size: int = 0
+    late_s: float = 0.0
+    late_at: float = -math.inf
+    expires_at: float = -math.inf
+    lifetime_s: float = LIFETIME_S
+
+
+class ThroughputMonitor:
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._links: dict[int, _Link] = {}
+        self._rates: dict[int, float] = {}
+        self._measured_at = -math.inf
+        self.report_change: Callable[[SlowLinks], None] = lambda links: None
+
+    def has_new_single_link(self) -> bool:
+        """Return whether one link, which paths avoid from now on, explains a recent delay."""
+        return len(self._rates) == 1 and self._clock.get_time() - self._measured_at < RUN_TIMEOUT_S
+
+    def reset_link(self, neighbor: int) -> None:
+        """A new connection has an empty queue, and its peer may have another clock."""
+        if link := self._links.get(neighbor):
+            link.sent_at = link.received_at = link.late_at = -math.inf
+
+    def record_frame(self, neighbor: int, sent_at: float, expected_s: float, size: int) -> None:
+        """`sent_at` is when `neighbor` queued the frame, which should take `expected_s`."""
+        link = self._links.get(neighbor) or self._links.setdefault(neighbor, _Link())
+        now = self._clock.get_time()
+        gap_s, idle_s = now - link.received_at, max(0.0, sent_at - link.sent_at)
+        link.sent_at, link.received_at = sent_at, now
+        if now - link.late_at > RUN_TIMEOUT_S + gap_s or (
+            size * link.late_s > FAST_FRAME_RATIO * link.late_size * gap_s
+        ):
+            link.late_count, link.late_size, link.late_s = 0, 0, 0.0
+        max_gap_s = MAX_CLOCK_RATE_RATIO * idle_s + SLOWDOWN_RATIO * expected_s + SCHEDULING_DELAY_S
+        if not gap_s > max_gap_s:
+            return
+        link.late_count, link.late_size = link.late_count + 1, link.late_size + size
+        link.late_s, link.late_at = link.late_s + gap_s, now
+        if any(link.late_count >= count and link.late_s >= s for count, s in MIN_EVIDENCE):
+            self._record_rate(neighbor, link, link.late_size / link.late_s)
+
+    def _record_rate(self, neighbor: int, link: _Link, bytes_per_s: float) -> None:
+        now = self._clock.get_time()
+        if neighbor not in self._rates:
+            is_repeated = now - link.expires_at < LIFETIME_S
+            link.lifetime_s = (
+                min(2 * link.lifetime_s, MAX_LIFETIME_S) if is_repeated else LIFETIME_S
+            )
+            self._clock.call_later(link.lifetime_s, lambda: self._expire_rate(neighbor, link))
+            self._rates[neighbor], self._measured_at = bytes_per_s, now
+            self.report_change(tuple(sorted(self._rates.items())))
+        link.expires_at = now + link.lifetime_s
+
+    def _expire_rate(self, neighbor: int, link: _Link) -> None:
+        if (remaining_s := link.expires_at - self._clock.get_time()) > 1:
+            self._clock.call_later(remaining_s, lambda: self._expire_rate(neighbor, link))
+        else:
+            del self._rates[neighbor]
+            self.report_change(tuple(sorted(self._rates.items())))
