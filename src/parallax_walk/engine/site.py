@@ -191,6 +191,7 @@ class SiteEngine:
 
     def set_link_state(self, neighbor: int, is_up: bool) -> None:
         self.context.congestion.reset_link(neighbor)
+        self.context.network.throughput.reset_link(neighbor)
         self._calls.reset_link(neighbor)
         if is_up:
             self.neighbors.statuses[neighbor] = None

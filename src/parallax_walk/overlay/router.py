@@ -34,6 +34,8 @@ class Envelope(msgspec.Struct, array_like=True, gc=False):
     payload: memoryview
     # Whether the recipient may be the next holder.
     is_urgent: bool = False
+    # When the last relay queued the frame, on its clock. Only urgent bulk data has it.
+    sent_at: float | None = None
 
 
 _DECODER = msgspec.msgpack.Decoder(Envelope)
@@ -80,8 +82,10 @@ class Router:
         site: int,
         send_frame: Callable[[int, bytes, int], None],
         defer: Callable[[Callable[[], None]], None],
+        get_time: Callable[[], float | None] = lambda: None,
     ) -> None:
         self._site = site
+        self._get_time = get_time
         self._send_frame = send_frame
         self._defer = defer
         # The frames that were sent or relayed, by the second byte of the payload: its message tag.
@@ -91,10 +95,13 @@ class Router:
     def send(self, branch: Branch, payload: bytes, is_control: bool) -> None:
         self._forward(self._site, branch, memoryview(payload), is_control)
 
-    def receive_frame(self, frame: bytes, deliver: Callable[[int, memoryview], None]) -> None:
+    def receive_frame(
+        self, frame: bytes, deliver: Callable[[int, memoryview], None]
+    ) -> float | None:
         """Relay `frame`, and deliver its origin and payload if this site is a destination.
 
-        At the next holder, less urgent branches wait for what the delivery schedules.
+        At the next holder, less urgent branches wait for what the delivery schedules. The result is
+        the frame's `sent_at`.
         """
         try:
             envelope = _DECODER.decode(frame)
@@ -111,11 +118,13 @@ class Router:
             deliver(origin, payload)
         for forward in deferred:
             self._defer(forward)
+        return envelope.sent_at
 
     def _forward(self, origin: int, branch: Branch, payload: memoryview, is_control: bool) -> None:
         is_urgent = branch.is_destination and branch.priority == TOKEN_PRIORITY
+        sent_at = None if is_control or branch.priority >= LEDGER_PRIORITY - 1 else self._get_time()
         envelope = Envelope(
-            origin, is_control, branch.is_destination, branch.children, payload, is_urgent
+            origin, is_control, branch.is_destination, branch.children, payload, is_urgent, sent_at
         )
         priority = max(TOKEN_PRIORITY, min(branch.priority, LOWEST_PRIORITY))
         frame, tag = _ENCODER.encode(envelope), bytes(payload[1:2])

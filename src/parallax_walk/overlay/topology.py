@@ -1,10 +1,13 @@
 """The link-state database, and the view of the network that follows from it."""
 
 import dataclasses
+import math
+from typing import Annotated
 
 import msgspec
 from blake3 import blake3
 
+from parallax_walk.overlay.measured_rates import MeasuredRates
 from parallax_walk.protocol.levels import LevelRange
 from parallax_walk.protocol.records import Holder, Rank, Voter
 from parallax_walk.walk.link_rates import SiteEdges, find_links_with_slow_detours
@@ -44,6 +47,8 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # As an acceptor or learner, the site has recently failed to keep up with the diffs.
     is_lagging: bool = False
     levels: LevelRange = LevelRange(1, 1)
+    # The neighbors whose links to this site are far slower than declared, and the true rates.
+    slow_links: tuple[tuple[int, Annotated[float, msgspec.Meta(gt=0)]], ...] = ()
     # Later releases put their fields here, because relays drop appended ones. Keep it last.
     extensions: bytes = b""
 
@@ -73,6 +78,7 @@ class Topology:
         self._saving: set[int] = set()
         self._witnesses: set[int] = set()
         self._reachable_witnesses: frozenset[int] = frozenset()
+        self._measured = MeasuredRates()
         self.set_static_view(static_view)
 
     def set_static_view(self, static_view: NetworkView) -> None:
@@ -109,6 +115,9 @@ class Topology:
             advertisement.saturated_neighbors,
         ):
             self._stale_sites |= {site, *old_congested, *advertisement.congested_neighbors}
+        if advertisement.slow_links != (known.slow_links if known else ()):
+            self._measured.set_links(site, advertisement.slow_links)
+            self._stale_sites.add(site)
         old_neighbors = known.neighbors if known else ()
         if old_neighbors != advertisement.neighbors:
             self._stale_sites |= {site} | ({*old_neighbors} ^ {*advertisement.neighbors})
@@ -135,6 +144,16 @@ class Topology:
         """Return the reachable sites that count in quorums of members."""
         self.get_view()
         return self._reachable_witnesses
+
+    def get_measured_rate(self, site: int) -> float:
+        """Return the bytes per second of `site` if its links are slow, and otherwise infinity."""
+        return self._measured.site_rates.get(site, math.inf)
+
+    def is_impaired(self, site: int) -> bool:
+        """Return whether `site` has been measured as too slow for an acceptor's work."""
+        item = self.advertisements.get(site)
+        is_slow = item is not None and (item.is_lagging or item.has_slow_disk or item.is_unstable)
+        return is_slow or site in self._measured.site_rates
 
     def is_running(self, holder: Holder) -> bool:
         return holder.site in self.get_view().reachable and self.get_holder(holder.site) == holder
@@ -169,7 +188,10 @@ class Topology:
                     )
             self._extend_connected_sites()
             self._stale_sites.clear()
-            edges, reachable = self._penalize_congested_edges(), static.members & self._connected
+            edges = self._measured.limit_edges(
+                self._penalize_congested_edges(), static.snapshot_size
+            )
+            reachable = static.members & self._connected
         return NetworkView(
             regions=static.regions,
             uplink_bytes_per_s=static.uplink_bytes_per_s,

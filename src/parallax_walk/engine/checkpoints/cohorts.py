@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from parallax_walk.adapter.codec import MAX_GRID_MULTIPLE
 from parallax_walk.engine.checkpoints.messages import Timing
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.lag import may_lack_log
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.protocol.records import Record, compute_hash
 from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE, get_slowdown
@@ -158,10 +159,9 @@ def rank_sources(context: Context, anchor: Record, cohort: int) -> list[int]:
     min_rate = max(map(get_rate, sites), default=0) / SLOW_SOURCE_RATIO
 
     def get_rank(site: int) -> tuple[object, ...]:
-        state = topology.advertisements[site]
         return (
             site not in view.durable,
-            state.is_unstable or state.has_slow_disk,
+            topology.is_impaired(site) or may_lack_log(anchor, site),
             get_rate(site) < min_rate,
             site != context.site,
             compute_hash(f"{site} {cohort}".encode()),

@@ -1,5 +1,6 @@
 """Sending one checkpoint, and the tail of diffs after it, to the sites that share a base."""
 
+import math
 from collections.abc import Container, Mapping
 from functools import partial
 from itertools import pairwise
@@ -26,6 +27,8 @@ DELIVERY_PRIORITY = ACCEPTOR_PRIORITY + 1
 DELTA_CHUNK_SIZE = 192 << 10
 # A tail ends after this long, as when the walk has stopped. Its sites then ask again.
 MAX_TAIL_DURATION_S = 600.0
+# A site asks again if its path turns out this many times slower than planned, and than the site.
+MAX_PATH_SLOWDOWN = 4
 
 
 class Delivery:
@@ -57,6 +60,7 @@ class Delivery:
                 turn_count = (schedule.get_distance(site) or 0) - timing.tail_distance
                 self._sites[site] = timing.tail_distance, schedule.record.step + turn_count
         self._paths: dict[int, Path] = {}
+        self._edges = context.topology.get_view().edges
         self._is_busy = True
         self._expires_at = context.get_time() + MAX_TAIL_DURATION_S
 
@@ -68,9 +72,10 @@ class Delivery:
         self._sites.pop(site, None)
 
     def has_lost_path(self, site: int, edges: SiteEdges) -> bool:
-        """Return whether `edges` lack a link of the path on which `site` has been sent data."""
-        links = pairwise((self._context.site, *self._paths.get(site, ())))
-        return any(all(edge.neighbor != end for edge in edges[start]) for start, end in links)
+        """Return whether `edges` lack a link of the path to `site`, or show it to be slow."""
+        path = self._context.site, *self._paths.get(site, ())
+        rate = min(_get_path_rate(self._edges, path), self._context.network.get_path_rate(site))
+        return _get_path_rate(edges, path) < rate / MAX_PATH_SLOWDOWN
 
     def send_checkpoint(self, base_hash: bytes | None, delta: bytes | ParallaxError) -> None:
         if isinstance(delta, ParallaxError):
@@ -137,6 +142,7 @@ class Delivery:
         context, network = self._context, self._context.network
         view = context.topology.get_view()
         link_cost_s = LINK_COST_FACTOR * size / network.slowest_bytes_per_s
+        self._edges = view.edges
         tree = SharedTree(view, context.site, size, None, link_cost_s)
         for site in sorted(self._sites, key=network.get_path_rate, reverse=True):
             if site in view.reachable and (path := tree.add_destination(site)):
@@ -169,3 +175,12 @@ class Delivery:
     def _create_tree(self, sites: Container[int]) -> list[Branch]:
         paths = (path for site, path in self._paths.items() if site in sites)
         return create_tree((path, DELIVERY_PRIORITY) for path in paths)
+
+
+def _get_path_rate(edges: SiteEdges, path: Path) -> float:
+    """Return the bytes per second of the slowest link of `path`, or 0 if one is down."""
+    rates = (
+        next((edge.bytes_per_s for edge in edges[start] if edge.neighbor == end), 0.0)
+        for start, end in pairwise(path)
+    )
+    return min(rates, default=math.inf)

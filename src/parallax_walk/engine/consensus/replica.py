@@ -81,8 +81,8 @@ class Replica:
         # Whether the last recovery may have chosen another history than the one this site had.
         self.has_left_fork = False
         self.committed_at = context.get_time()
-        # The slot of the first certificate that this process saw with the current step.
-        self.step_slot = self.anchor.slot
+        # The slot and time of the first certificate that this process saw with the current step.
+        self.step_slot, self.step_changed_at = self.anchor.slot, context.get_time()
         self._committee_status = CommitteeStatus(False, False, False)
         self._status_view: object = None
         self._status_committee: object = None
@@ -239,7 +239,7 @@ class Replica:
         if ready.committed_records:
             self._catalog.record_commits(old, state, ready.committed_records)
             if self.anchor.step != old.anchor.step:
-                self.step_slot = self.anchor.slot
+                self.step_slot, self.step_changed_at = self.anchor.slot, context.get_time()
             if self.anchor.generation != old.anchor.generation:
                 self.has_left_fork = may_have_other_history(old.anchor, self.anchor, old.fork)
             self.committed_at = context.get_time()

@@ -135,6 +135,10 @@ class DurableWriter:
         self.storage_error = cause
 
     def _start_write(self) -> None:
+        if not self._is_writing:
+            self._context.disk.schedule_batch(self._write_batch)
+
+    def _write_batch(self) -> None:
         if self._is_writing:
             return
         state, values, rows, callbacks = self._state, self._values, self._rows, self._callbacks

@@ -39,6 +39,7 @@ class LinkState:
         self._is_batch_open = False
         self._changed_at = context.get_time()
         self._differing_since: dict[int, float] = {}
+        context.network.throughput.report_change = lambda links: self.advertise(slow_links=links)
         context.network.subscribe(Advertisements, self._receive_advertisements)
 
     def advertise(self, **fields: Any) -> None:

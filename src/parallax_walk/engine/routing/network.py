@@ -9,6 +9,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine import events
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.messages import decode_message, encode_message
+from parallax_walk.engine.routing.throughput import ThroughputMonitor
 from parallax_walk.errors import CorruptDataError, InvalidMessageError, UnknownTagError
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.paths import Path, PathTree, SharedTree, choose_distributor, is_path_live
@@ -36,6 +37,8 @@ LINK_COST_FACTOR = 0.5
 BULK_LINK_COST_FACTOR, MIN_BULK_SIZE = 0.1, 1 << 20
 MAX_CACHED_TREE_COUNT, MAX_CACHED_PATH_COUNT = 8, 64
 PATH_LIFETIME_S = 15.0
+# A busy process cannot fill a fast link, so none must exceed this multiple of the slowest.
+MAX_EXPECTED_RATE_RATIO = 5
 # The diffs in flight and the fetches of several sites, in sizes of the complete weights.
 BOTTLENECK_QUEUE_LENGTH = 16
 # The search for a bottleneck reads every link, so a larger network repeats it less often.
@@ -47,7 +50,10 @@ class Network:
         self._host = host
         self.site = site
         self.topology = Topology(site, create_static_view(manifest))
-        self._router = Router(site, self._send_frame, partial(host.clock.call_later, 0))
+        self._router = Router(
+            site, self._send_frame, partial(host.clock.call_later, 0), host.clock.get_time
+        )
+        self.throughput = ThroughputMonitor(host.clock)
         self._handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         # By neighbor, when it was last sent weights.
         self.bulk_times: dict[int, float] = {}
@@ -85,7 +91,9 @@ class Network:
 
     def receive_frame(self, neighbor: int, frame: bytes) -> None:
         try:
-            self._router.receive_frame(frame, self._deliver_payload)
+            sent_at = self._router.receive_frame(frame, self._deliver_payload)
+            if sent_at is not None and (rate := self._expected_rates.get(neighbor)):
+                self.throughput.record_frame(neighbor, sent_at, len(frame) / rate, len(frame))
         except (InvalidMessageError, CorruptDataError) as error:
             self._host.log_event(events.MessageRejected(neighbor=neighbor, cause=str(error)))
 
@@ -193,6 +201,9 @@ class Network:
 
     def get_path_rate(self, site: int) -> float:
         """Return the bytes per second at which `site` can receive from the rest of the network."""
+        return min(self.get_declared_path_rate(site), self.topology.get_measured_rate(site))
+
+    def get_declared_path_rate(self, site: int) -> float:
         if self._path_rates is None:
             self._path_rates = compute_path_rates(self.topology.static_view.edges)
         return self._path_rates[site]
@@ -278,6 +289,8 @@ class Network:
         edges = self.topology.static_view.edges
         self._path_rates = None
         self.slowest_bytes_per_s = min(get_slow_rate(edges), get_fastest_rate(edges[self.site]))
+        max_rate = MAX_EXPECTED_RATE_RATIO * self.slowest_bytes_per_s
+        self._expected_rates = {x.neighbor: min(x.bytes_per_s, max_rate) for x in edges[self.site]}
 
 
 def _get_first_path(branch: Branch) -> Branch:

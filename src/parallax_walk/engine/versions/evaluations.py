@@ -205,7 +205,8 @@ class Evaluations:
 
         def start_task(weights: list[Weights | None]) -> None:
             assert weights[0] is not None
-            retained = filter(None, weights) if self._weights.is_disk_slow else ()
+            is_slow = self._weights.is_disk_slow or context.disk.has_costly_writes
+            retained = filter(None, weights) if is_slow else ()
             self._retained_weights = {item.weights_hash: item for item in retained}
             task = EvaluationTask(
                 plan, weights[0], weights[1], weights[2], position, weights[3], current.version.step

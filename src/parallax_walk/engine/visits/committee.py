@@ -73,14 +73,13 @@ def _is_term_over(context: Context, parent: Record, sites: list[int]) -> bool:
 
 
 class _SlowSites:
-    """The sites that have measured themselves as too slow for an acceptor's work."""
+    """The sites that have been measured as too slow for an acceptor's work."""
 
     def __init__(self, context: Context) -> None:
-        self._advertisements = context.topology.advertisements
+        self._topology = context.topology
 
     def __contains__(self, site: object) -> bool:
-        item = self._advertisements.get(site) if isinstance(site, int) else None
-        return item is not None and (item.is_lagging or item.has_slow_disk or item.is_unstable)
+        return isinstance(site, int) and self._topology.is_impaired(site)
 
 
 def create_committee(context: Context, sites: Iterable[int], parent: Record) -> Committee:

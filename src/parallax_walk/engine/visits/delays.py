@@ -7,7 +7,8 @@ from parallax_walk.walk.penalties import MAX_UNCERTAIN_DELAY_MS, charge_delay
 from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE
 from parallax_walk.walk.state import WalkState
 
-# A delay counts if it exceeds a typical turnaround, and this unless the site is unstable.
+# A delay counts if it exceeds this and a typical turnaround. That of an unstable site counts if it
+# exceeds the time between updates.
 MIN_DELAY_S = 0.75
 
 
@@ -25,6 +26,9 @@ class DelayMeter:
         # The time for which the visit has waited for a witness round, which other sites decide.
         self.excused_s = 0.0
         advertisements = context.topology.advertisements
+        if schedule.has_lookahead and context.suspensions.is_unstable:
+            # The site has seen no earlier record against which it could time the handoff.
+            handoff_s = max(handoff_s, context.suspensions.get_message_delay_s())
         for site in (context.site, schedule.record.author):
             if site in advertisements and advertisements[site].is_unstable:
                 self._handoff_s[site] = handoff_s
@@ -60,14 +64,19 @@ class DelayMeter:
         context, diff_size = self._context, self._schedule.record.diff_size
         slower_site = max(self._waits_s, key=self._waits_s.__getitem__)
         for site in sorted(self._waits_s.keys() & context.topology.get_view().reachable):
-            rate = context.network.get_path_rate(site)
+            rate = context.network.get_declared_path_rate(site)
             link_s = self._handoff_s.get(site, 0.0) - (context.snapshot_size + 2 * diff_size) / rate
-            link_s += sum(self._waits_s.values()) if site == slower_site else 0.0
+            if site == slower_site and not context.network.throughput.has_new_single_link():
+                link_s += sum(self._waits_s.values())
             delay_s = min(max(0.0, link_s), MAX_UNCERTAIN_DELAY_MS / 1000)
             if site == context.site:
                 delay_s += max(0.0, self._visit_delay_s - diff_size / rate)
             is_unstable = site in self._handoff_s
-            if delay_s > max(0 if is_unstable else MIN_DELAY_S, self._schedule.turnaround_s):
+            schedule = self._schedule
+            min_delay_s = max(MIN_DELAY_S, schedule.turnaround_s)
+            if delay_s > (
+                schedule.turnaround_s / (schedule.depth + 1) if is_unstable else min_delay_s
+            ):
                 holder = context.topology.get_holder(site)
                 walk = charge_delay(
                     walk, holder, round(1000 * delay_s), now_ms, has_failed, is_unstable

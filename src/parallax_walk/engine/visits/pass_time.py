@@ -17,7 +17,8 @@ MAX_PROTECTED_SLOWDOWN, MAX_TURNS_PER_UPDATE = 8, 4
 
 def can_start_in_time(schedule: Schedule, site: int) -> bool:
     round_ratio = len(schedule.view.trainable) / (schedule.depth + 1)
-    return get_slowdown(schedule.walk, site) <= max(MAX_PACING_SLOWDOWN, round_ratio)
+    is_fast = get_slowdown(schedule.walk, site) <= max(MAX_PACING_SLOWDOWN, round_ratio)
+    return is_fast and not schedule.has_slow_links(site)
 
 
 def get_pass_time(

@@ -1,6 +1,7 @@
 """Who has a turn when, and when each site starts its visit, as of one entry."""
 
 import dataclasses
+import math
 from functools import cached_property
 from itertools import islice
 
@@ -85,6 +86,9 @@ class Schedule:
             "log event, check the machine's load, swap and disks, and check that its links reach "
             "their declared mbit_s and uplink_mbit_s"
         )
+
+    def has_slow_links(self, site: int) -> bool:
+        return self._context.topology.get_measured_rate(site) < math.inf
 
     def list_upcoming(self, count: int) -> list[int]:
         """Return up to `count` sites by distance. Without lookahead, only the route is known."""

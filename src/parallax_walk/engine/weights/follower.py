@@ -142,7 +142,8 @@ class Follower:
     def _store_weights(self, chain: Chain) -> None:
         cache, files = self._cache, self._files
         unstored = []
-        is_superseded = False
+        # A slow disk gets only the newest version, since a queue would delay its votes.
+        is_superseded, is_slow = False, self._context.disk.has_costly_writes
         for index in range(len(chain.entries) - 1, -1, -1):
             record = chain.entries[index].record
             if files.is_verified(record.weights_hash) or files.is_queued(record.weights_hash):
@@ -154,9 +155,11 @@ class Follower:
             if record.weights_hash in cache:
                 if is_required or not is_superseded:
                     unstored.append((record.weights_hash, is_required))
+                    is_superseded |= is_slow
             elif is_term_end and (is_superseded or unstored):
                 self.require_tail("term", chain.get_prefix(index + 1), ACCEPTOR_PRIORITY)
+        max_backlog = 1 if is_slow else MAX_WRITE_BACKLOG
         for weights_hash, is_required in reversed(unstored):
             entry = cache.get(weights_hash)
-            if entry is not None and (is_required or files.queue_length < MAX_WRITE_BACKLOG):
+            if entry is not None and (is_required or files.queue_length < max_backlog):
                 files.save(entry)
