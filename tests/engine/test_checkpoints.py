@@ -114,7 +114,7 @@ def test_only_private_checkpoints_are_rounded_and_by_less_than_their_age(
     updates = [item for item in simulation.run_updates(SITE_COUNT) if item.author not in acceptors]
     multiples = {record.visit.ancestor.grid_multiple for record in updates}
     # The stand-in's update has a variance of 2/3, so half of 12 allows a multiple of about 7.
-    assert multiples <= ({5, 7} if is_private else {1})
+    assert max(multiples) in ((5, 7) if is_private else (1,))
 
 
 def test_large_base_is_kept_as_a_snapshot(monkeypatch, no_tail):

@@ -34,8 +34,8 @@ CHECKPOINT_SIZE_SHARE = 0.5
 PREPARATION_LEAD_S = 3.0
 # An acceptor whose path is this many times slower than another's sends checkpoints last.
 SLOW_SOURCE_RATIO = 4
-# A site outside its cohort's tree costs two more links, and an older base a sixth more on each.
-MIN_BASE_SHARE = 0.87
+# A site outside its cohort's tree costs two more links, and an older base a third more on each.
+MIN_BASE_SHARE = 0.75
 # The variance of a checkpoint's rounding error, as a share of that of the updates which it lacks in
 # its turn. A share of 1 did no measurable harm to learning, and 4 cost a fifth more visits.
 ROUNDING_VARIANCE_SHARE = 0.5

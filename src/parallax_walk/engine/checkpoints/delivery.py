@@ -10,11 +10,11 @@ from parallax_walk.engine.checkpoints.messages import DeltaChunk, StartNotice, T
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.events import CheckpointSent
 from parallax_walk.engine.log.diff_log import DiffLog
-from parallax_walk.engine.routing.network import LINK_COST_FACTOR
 from parallax_walk.engine.visits.schedule import Schedule
+from parallax_walk.engine.weights.bulk_tree import plan_bulk_paths
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
-from parallax_walk.overlay.paths import Path, SharedTree
+from parallax_walk.overlay.paths import Path
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, Branch, create_tree
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.forks import is_ancestor
@@ -138,15 +138,10 @@ class Delivery:
         self._context.request_poll()
 
     def _plan_paths(self, size: int) -> None:
-        """Fast sites join the tree first, so that slow ones become its leaves."""
-        context, network = self._context, self._context.network
-        view = context.topology.get_view()
-        link_cost_s = LINK_COST_FACTOR * size / network.slowest_bytes_per_s
-        self._edges = view.edges
-        tree = SharedTree(view, context.site, size, None, link_cost_s)
-        for site in sorted(self._sites, key=network.get_path_rate, reverse=True):
-            if site in view.reachable and (path := tree.add_destination(site)):
-                self._paths[site] = path
+        context, view = self._context, self._context.topology.get_view()
+        slow_s = size / context.network.slowest_bytes_per_s
+        paths = plan_bulk_paths(view, context.site, self._sites, size, slow_s)
+        self._paths, self._edges = {path[-1]: path for path in paths}, view.edges
 
     def _send_delta(
         self, is_checkpoint: bool, weights_hash: bytes, base_hash: bytes | None, delta: bytes

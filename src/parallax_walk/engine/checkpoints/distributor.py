@@ -70,7 +70,7 @@ class Distributor:
         # The delivery of each of those requests, until its paths need no more watching.
         self._watched: dict[int, tuple[Delivery, float]] = {}
         self._watched_edges: object = None
-        # Earlier checkpoints by hash, each with the slot at which it expires.
+        # Earlier checkpoints and versions by hash, each with the slot at which it expires.
         self._bases: dict[bytes, tuple[Weights, int]] = {}
         self._schedule: Schedule | None = None
         # The schedule and the head's slot for which all requests have been examined.
@@ -201,8 +201,6 @@ class Distributor:
                 encode_delta(None)
             elif base_hash in self._bases:
                 encode_delta(CachedWeights(self._bases[base_hash][0]))
-            elif entry := self._weights.get(base_hash):
-                encode_delta(entry)
             else:
                 self._weights.load(base_hash, encode_delta)
         self._keep_base(checkpoint.weights)
@@ -226,6 +224,8 @@ class Distributor:
         self, delivery: Delivery, checkpoint: Checkpoint, base: CachedWeights | ParallaxError | None
     ) -> None:
         weights = base.weights if isinstance(base, CachedWeights) else None
+        if weights is not None and self._weights.has_snapshot(weights.weights_hash):
+            self._keep_base(weights)
         self._context.host.run_compute(
             partial(encode_weights, checkpoint.weights, weights, checkpoint.grid_multiple),
             partial(delivery.send_checkpoint, weights.weights_hash if weights else None),

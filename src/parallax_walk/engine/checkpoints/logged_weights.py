@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from functools import partial
+from itertools import takewhile
 from typing import NamedTuple
 
 from parallax_walk.adapter.weights import Weights
@@ -54,10 +55,8 @@ class LoggedWeights:
         chain, weights = self._replica.latest.chain, self._weights
         if self._diff_log.is_checkpoint_due or weights.update_check.has_refused_update(chain):
             return chain.anchor
-        records = (entry.record for entry in reversed(chain.get_linked_prefix().entries))
-        return next(
-            (item for item in records if weights.is_stored(item.weights_hash)), chain.anchor
-        )
+        records = (entry.record for entry in chain.get_linked_prefix().entries)
+        return [chain.anchor, *takewhile(lambda x: weights.is_logged(x.weights_hash), records)][-1]
 
     def require(self, record: Record) -> Checkpoint | None:
         """Return the weights of `record` or of a later one, or work toward that."""
@@ -104,7 +103,7 @@ class LoggedWeights:
             if entry := self._find_in_memory(weights_hash):
                 self._finish_build(record, entry)
                 return
-            if self._checkpoint is not None and weights.is_stored(weights_hash):
+            if self._checkpoint is not None and weights.is_logged(weights_hash):
                 base = self._checkpoint.weights
                 self._is_building = True
                 apply_diffs = partial(self._apply_diffs, record, base)

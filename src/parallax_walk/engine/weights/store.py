@@ -130,6 +130,10 @@ class WeightStore:
         """Return whether this process has written the weights durably, or read them back."""
         return self.files.is_verified(weights_hash)
 
+    def is_logged(self, weights_hash: bytes) -> bool:
+        """Like `is_stored`, but a checked diff that waits for the disk counts too."""
+        return self.files.is_verified(weights_hash) or self.files.is_appending(weights_hash)
+
     def has_file(self, weights_hash: bytes) -> bool:
         return weights_hash in self.files
 

@@ -1,4 +1,7 @@
-"""The multicast tree on which a staged diff crosses few links. See journal/staging-trees.md."""
+"""The multicast tree on which a staged diff or a checkpoint crosses few links.
+
+journal/bulk-trees.md has the alternatives.
+"""
 
 import heapq
 import math
@@ -8,13 +11,13 @@ from parallax_walk.overlay.paths import EXTRA_COPY_PENALTY, RELAY_DELAY_S, Path
 from parallax_walk.walk.view import NetworkView
 
 # A link costs its delay, this many times its transfer time, and the transfer time on the slowest
-# link. All diffs share the links between the acceptors.
-TRANSFER_WEIGHT = 3.0
+# link. Slow sites therefore join last, as leaves.
+TRANSFER_WEIGHT = 6.0
 # Each link before the site at which a branch joins costs this share of a new one.
 DEPTH_WEIGHT = 0.1
 
 
-def plan_staging_paths(
+def plan_bulk_paths(
     view: NetworkView, source: int, destinations: Iterable[int], size: int, slow_transfer_s: float
 ) -> list[Path]:
     """Join the destination that is nearest to the tree, until all reachable ones are in it."""

@@ -1,8 +1,8 @@
-"""The tree on which an author stages its diff."""
+"""The tree of a staged diff or a checkpoint."""
 
 from dataclasses import replace
 
-from parallax_walk.engine.log.staging_tree import plan_staging_paths
+from parallax_walk.engine.weights.bulk_tree import plan_bulk_paths
 from parallax_walk.walk.view import Edge, NetworkView
 
 SIZE, FAST, SLOW = 190_000, 125e6, 2.5e6
@@ -26,7 +26,7 @@ def plan_paths(links, destinations, unreachable=()):
         durable=sites,
     )
     view = replace(view, reachable=sites.difference(unreachable))
-    return plan_staging_paths(view, 0, destinations, SIZE, SIZE / SLOW)
+    return plan_bulk_paths(view, 0, destinations, SIZE, SIZE / SLOW)
 
 
 def test_far_destination_joins_through_a_near_one_instead_of_its_shortest_path():
