@@ -8,8 +8,8 @@ from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_summary import DiffSummary, summarize_diff
 from parallax_walk.engine.log.messages import DiffMissing, DiffReceipt, DiffRequest, StagedChunk
-from parallax_walk.engine.log.staging_tree import plan_staging_paths
 from parallax_walk.engine.weights.assembly import Assembly
+from parallax_walk.engine.weights.bulk_tree import plan_bulk_paths
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, create_tree
@@ -161,7 +161,7 @@ class DiffPool:
         network = self._context.network
         if len(priorities) > 1:
             view, slow_s = network.topology.get_view(), len(blob) / network.slowest_bytes_per_s
-            paths = plan_staging_paths(view, network.site, priorities, len(blob), slow_s)
+            paths = plan_bulk_paths(view, network.site, priorities, len(blob), slow_s)
             tree = create_tree((path, priorities[path[-1]]) for path in paths)
         else:
             tree = network.plan_multicast(priorities, len(blob))
