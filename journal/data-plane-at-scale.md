@@ -2,8 +2,8 @@
 
 All figures are measured, with one process per site on one host of 32 cores (AMD EPYC, 128 GiB) that ran nothing else.
 The host is a virtual machine. "CPU wait" is the time that its CPUs waited for physical ones during a run, start
-included. A cell lists the runs in order. The runs are shorter than the scenarios, and none published a version, so
-the bytes and CPU of spreading a version are in no figure. Figures for a whole run include the start of the walk and
+included. A cell lists the runs in order. The runs are shorter than the scenarios. Those of the first three sections published no version, so
+they lack the bytes and CPU of spreading one. Figures for a whole run include the start of the walk and
 the visits still running at its end. No run that finished reported a violation or a second epoch.
 
 ## Long visits, first measurement
@@ -113,6 +113,37 @@ The figures of 0.5.0 for the second half, and all those for reads in it, were co
 - The first run stalled repeatedly without a fault: its saves a second in each 20 s were 0, 0, 0, 3, 0, 4, 6 and 1.
   A pass took 1.9 s on average, a save 4.3 s, and three trainers failed. The cause is unknown. The host was 70% busy
   on average, and the CPU wait was near that of the second run.
+
+## Later comparisons
+
+From here on a run is summarized by
+
+    python -m benchmarks.handoff.summarize_bench scenarios/NAME.json results --lookahead-depth D --duration-s T
+
+which measures release 0.5.0 when given `--parallax`. The two alternate, and 0.5.0 runs first and shorter. Before the first
+run, 90 GB of the host's memory were written once, because the first run on a fresh virtual machine had always been the worst.
+
+### Depth 0
+
+`consortium-private`, 100 s for 0.5.0 and 160 s for `460da1db`. Only the latter is long enough to publish a version.
+
+| | 0.5.0 | `460da1db` | target |
+|---|---|---|---|
+| CPU wait, s | 23, 12, 2 | 19, 4, 21 | |
+| share of the ceiling, % | 91.0, 90.5, 91.0 | 87.8, 87.8, 88.8 | 90 |
+| the same, second half | 92, 91, 91 | 90.6, 90.0, 89.4 | |
+| updates a second, first 20 s | 1.3, 1.3, 1.3 | 1.1, 1.1, 1.1 | |
+| overhead per handoff, mean, ms | 53, 56, 51 | 75, 71, 66 | |
+| overrun of a visit, ms | 0.2, 0.2, 0.2 | 3.2, 3.7, 3.7 | |
+| bytes per update, MB | 11.7, 11.4, 11.3 | 18.2, 17.7, 17.9 | |
+| cores before the version; while it spreads | 10 | 9; 18 to 21 | |
+| read median, s | 0.11, 0.11, 0.10 | 0.12, 0.11, 0.11 | |
+| read p99, s | 0.22, 0.25, 0.21 | 0.54, 0.45, 0.41 | |
+| version: staged, last site stored it, published, at s | | 122, 146 to 150, 156 to 160 | |
+
+The target is missed over these short runs. The second half reaches about 90% although it holds the version, so the loss
+is in the first half: 85.0, 85.6 and 88.1%. Its cause was not found. The first version costs the host about 450
+core-seconds: 48 evaluations of 8 to 10 s each, and a conversion at every site. All reads were answered.
 
 ## What remains
 

@@ -68,3 +68,15 @@ It would also starve the trainers of a test cluster beside any other load.
   one version on 300 nodes, more frames than any other message had in 130 s. When a broken probe made all 300 evaluations
   fail, it was 271,000 frames, the walk fell from 10 to 1.4 updates a second, and quorum reads took 2 s. A site now
   sends them at most once per 4 ms for each member beyond 50, up to an interval of 1.5 s.
+
+These were measured together, in one run like the first: all 901 reads were answered, with a median of 0.28 s and a p99 of
+1.0 s without `min_step` and 1.25 s with it. The slowest fell into the 20 s in which every node converts the new version.
+
+## The large adapter
+
+One run of `460da1db` on 150 nodes and 16 cores, with 84 MB, depth 16 and 5 reads a second, which is the load per core of
+`fleet-large-adapter`. All 684 reads were answered, with a median of 0.85 s and a p99 of 2.6 to 3.2 s. A completion
+takes 0.55 s of a core when alone. Its 8 passes each read 406 MB of weights, which takes 0.36 s at this core's 9 GB/s.
+
+The version that was staged at 43 s was not published by the end at 140 s. Only 6 of its 48 evaluations had finished,
+after 84 s, because they shared the 16 cores. The run was interrupted after it had written its report.
