@@ -47,7 +47,7 @@ SCALED_CONSTANTS = {
     *(
         "ACCEPTOR_MEMORY_BUDGET_BYTES",
         "BASE_BUDGET_BYTES",
-        "MAX_PLAIN_BASE_SIZE",
+        "MAX_SMALL_BASE_SIZE",
         "DELTA_CHUNK_SIZE",
     ),
 }

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.checkpoints import cohorts, distributor, start_weights
+from parallax_walk.engine.checkpoints import cohorts, distributor
 from parallax_walk.engine.checkpoints.cohorts import group_by_base
 from parallax_walk.engine.checkpoints.delivery import Delivery
 from parallax_walk.engine.checkpoints.messages import DeltaChunk
@@ -117,16 +117,20 @@ def test_only_private_checkpoints_are_rounded_and_by_less_than_their_age(
     assert max(multiples) in ((5, 7) if is_private else (1,))
 
 
-def test_large_base_is_kept_as_a_snapshot(monkeypatch, no_tail):
-    monkeypatch.setattr(start_weights, "MAX_PLAIN_BASE_SIZE", 0)
-    simulation = RecordedSimulation(monkeypatch, 6, create_scenario(12, train_ms=800))
+@pytest.mark.parametrize("publish_interval_s", [600.0, 2.0])
+def test_large_base_is_kept_as_a_snapshot_unless_a_version_is_recent(
+    monkeypatch, no_tail, publish_interval_s
+):
+    monkeypatch.setattr(cohorts, "MAX_SMALL_BASE_SIZE", 0)
+    scenario, is_kept = create_scenario(12, train_ms=800), publish_interval_s > 2
+    simulation = RecordedSimulation(monkeypatch, 6, scenario, publish_interval_s=publish_interval_s)
     simulation.run_updates(36)
     simulation.chunks.clear()
     simulation.run_updates(24)
-    initial_hash = simulation.initial_weights.weights_hash
-    assert {chunk.base_hash for _, chunk in simulation.chunks} - {initial_hash, None}
+    versions = {record.published.weights_hash for record in simulation.checker.chosen}
+    assert bool({chunk.base_hash for _, chunk in simulation.chunks} - {*versions, None}) == is_kept
     bases = [host.engine._start_weights._base for host in simulation.hosts.values()]
-    assert sum(isinstance(base[1], bytes) for base in bases if base) >= 3
+    assert any(isinstance(base[1], bytes) for base in bases if base) == is_kept
     assert not simulation.event_counts["weights_rejected"]
 
 

@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping
 
 from parallax_walk.adapter.codec import MAX_GRID_MULTIPLE
+from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.checkpoints.messages import Timing
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.lag import may_lack_log
@@ -36,6 +37,9 @@ PREPARATION_LEAD_S = 3.0
 SLOW_SOURCE_RATIO = 4
 # A site outside its cohort's tree costs two more links, and an older base a third more on each.
 MIN_BASE_SHARE = 0.75
+# A larger checkpoint is kept as a snapshot, which saves two thirds of the memory at twice the CPU
+# time. It is kept only if versions are this many rounds apart, so that it saves a bit a weight.
+MAX_SMALL_BASE_SIZE, MIN_VERSION_ROUND_COUNT = 16 << 20, 8
 # The variance of a checkpoint's rounding error, as a share of that of the updates which it lacks in
 # its turn. A share of 1 did no measurable harm to learning, and 4 cost a fifth more visits.
 ROUNDING_VARIANCE_SHARE = 0.5
@@ -136,6 +140,20 @@ def plan_error_variance(context: Context, schedule: Schedule, mean_square_norm: 
     manifest, update_count = context.manifest, min(schedule.depth, schedule.record.update_count)
     variance = update_count * mean_square_norm / manifest.model.parameter_count
     return ROUNDING_VARIANCE_SHARE * variance if manifest.training.privacy.enabled else 0.0
+
+
+def is_base_small(weights: Weights) -> bool:
+    return weights.nbytes <= MAX_SMALL_BASE_SIZE
+
+
+def is_base_kept(context: Context, record: Record, weights: Weights) -> bool:
+    """Return whether a checkpoint near `record` is worth its memory until the next round."""
+    update_count = MIN_VERSION_ROUND_COUNT * len(context.topology.static_view.members)
+    return (
+        is_base_small(weights)
+        or record.step - record.published.step >= update_count
+        or context.manifest.walk.publish_interval_s >= update_count * measure_interval_s(record)
+    )
 
 
 def group_by_base(bases: Mapping[int, list[bytes | None]]) -> dict[bytes | None, list[int]]:

@@ -12,6 +12,7 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.checkpoints.cohorts import (
     choose_grid_multiple,
     group_by_base,
+    is_base_kept,
     plan_error_variance,
 )
 from parallax_walk.engine.checkpoints.delivery import Delivery
@@ -203,7 +204,8 @@ class Distributor:
                 encode_delta(CachedWeights(self._bases[base_hash][0]))
             else:
                 self._weights.load(base_hash, encode_delta)
-        self._keep_base(checkpoint.weights)
+        if is_base_kept(self._context, checkpoint.record, checkpoint.weights):
+            self._keep_base(checkpoint.weights)
 
     def _create_delivery(
         self, checkpoint: Checkpoint, requests: dict[int, CheckpointRequest], schedule: Schedule

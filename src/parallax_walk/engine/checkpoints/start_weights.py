@@ -8,7 +8,13 @@ from typing import NamedTuple
 from parallax_walk.adapter.codec import Base, encode_weights
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
-from parallax_walk.engine.checkpoints.cohorts import measure_interval_s, plan_timing, rank_sources
+from parallax_walk.engine.checkpoints.cohorts import (
+    is_base_kept,
+    is_base_small,
+    measure_interval_s,
+    plan_timing,
+    rank_sources,
+)
 from parallax_walk.engine.checkpoints.delivery import DELTA_CHUNK_SIZE
 from parallax_walk.engine.checkpoints.logged_weights import Checkpoint
 from parallax_walk.engine.checkpoints.messages import (
@@ -48,8 +54,6 @@ MAX_DELTA_COUNT = 512
 LATE_AGE_RATIO = 2
 # An attempt ends if its caller has not asked for this long.
 UNUSED_TIMEOUT_S = 5.0
-# A larger base is kept as a snapshot, which takes a quarter of the memory, and twice the CPU time.
-MAX_PLAIN_BASE_SIZE = 16 << 20
 
 
 class _DeltaKey(NamedTuple):
@@ -140,7 +144,11 @@ class StartWeights:
         """Call this after starting a visit on the result of `require`, or after refusing it."""
         attempt, self._attempt, self._failure_count = self._attempt, None, 0
         weights = self._base and self._base[1]
-        if isinstance(weights, Weights) and weights.nbytes > MAX_PLAIN_BASE_SIZE:
+        if not isinstance(weights, Weights) or is_base_small(weights):
+            return
+        if not is_base_kept(self._context, self._replica.anchor, weights):
+            self._base = None
+        else:
             result = attempt and attempt.result
             multiple = result.grid_multiple if result and result.weights is weights else 1
             self._context.host.run_compute(
