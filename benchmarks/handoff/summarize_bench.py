@@ -107,7 +107,7 @@ def summarize_reads(reads, duration_s):
     phases = [read["server_ms"] for read in answered if read.get("server_ms")]
     yield "; ".join(
         f"{name} {format_percentiles([item[name] for item in phases if name in item])}"
-        for name in (phases[0] if phases else ())
+        for name in sorted(set().union(*phases))
     )
 
 
