@@ -88,7 +88,7 @@ class Lookahead:
             self._start_visit(chain, schedule)
         elif self._visit is None:
             self.idle_since = math.inf
-        elif self.has_result:
+        if self._visit is not None:
             self._prepare_turn(schedule)
 
     def require_visit(self, chain: Chain) -> EarlyVisit | None:
