@@ -27,7 +27,7 @@ def test_typical_turnaround_is_the_median_although_the_first_site_is_slow():
     state = measure_rounds()
     assert state.typical_turnaround_ms == pytest.approx(1000, rel=0.12)
     measured = [get_slowdown(state, site) for site in range(600)]
-    assert sum(a == b for a, b in zip(measured, SLOWDOWNS, strict=True)) > 580
+    assert sum(b <= a <= 1.2 * b for a, b in zip(measured, SLOWDOWNS, strict=True)) > 580
 
 
 @pytest.mark.parametrize("depth", [8, 32, 64])
@@ -47,8 +47,14 @@ def test_start_distance_is_at_least_one_and_below_the_site_count(depth, site_cou
     assert get_start_distance(state, 0, depth, site_count) == expected
 
 
-def test_level_rises_at_once_and_falls_by_one_with_each_update():
-    state = record_missed_turn(WalkState(typical_turnaround_ms=1000), 3, 4500)
+@pytest.mark.parametrize("turnaround_ms", range(1250, 9000, 450))
+def test_slow_site_is_given_at_least_its_turnaround(turnaround_ms):
+    state = record_missed_turn(WalkState(typical_turnaround_ms=1000), 0, turnaround_ms)
+    assert turnaround_ms <= 1000 * get_slowdown(state, 0) < 1.2 * turnaround_ms
+
+
+def test_level_rises_at_once_and_falls_by_half_an_octave_with_each_update():
+    state = record_missed_turn(WalkState(typical_turnaround_ms=1000), 3, 3500)
     assert get_slowdown(state, 3) == 4
     assert get_slowdown(record_missed_turn(state, 3, 100), 3) == 4
     assert get_slowdown(record_missed_turn(state, 3, 0), 3) == pytest.approx(4 * 2**0.5)

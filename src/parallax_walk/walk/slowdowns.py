@@ -11,9 +11,11 @@ from functools import lru_cache
 from parallax_walk.walk.state import WalkState
 
 # A site's level is the binary logarithm of its slowdown, times this.
-LEVELS_PER_OCTAVE = 2
+LEVELS_PER_OCTAVE = 4
 MAX_LEVEL = 4 * LEVELS_PER_OCTAVE
-# A turnaround may exceed that of a level by this factor, so that jitter leaves most sites at 0.
+# An update lowers a level by at most this much, and weights that miss their turn raise it so.
+LEVEL_STEP = LEVELS_PER_OCTAVE // 2
+# A slowdown up to this has level 0, so that jitter leaves most sites there. Others are rounded up.
 LEVEL_TOLERANCE = 1.2
 # Each update moves the typical turnaround toward its own by at most this factor, which converges
 # to the median. The first updates move it further.
@@ -59,7 +61,7 @@ def record_unexpected_pass(state: WalkState) -> WalkState:
 def record_turnaround(
     state: WalkState, site: int, turnaround_ms: int, update_count: int
 ) -> WalkState:
-    """Return `state` after an update of `site`. Its level falls by at most one."""
+    """Return `state` after an update of `site`. Its level falls by at most LEVEL_STEP."""
     turnaround_ms = max(1, turnaround_ms)
     typical_ms = state.typical_turnaround_ms or turnaround_ms
     ratio = max(MEDIAN_STEP_RATIO, 1 + 1 / (1 + update_count))
@@ -68,7 +70,7 @@ def record_turnaround(
     bounds = math.floor(typical_ms / ratio), math.ceil(typical_ms * ratio)
     typical_ms = min(max(bounds[0], turnaround_ms), bounds[1])
     state = replace(state, typical_turnaround_ms=typical_ms, pass_load=max(0, state.pass_load - 1))
-    level = max(_compute_level(state, turnaround_ms), _get_level(state, site) - 1)
+    level = max(_compute_level(state, turnaround_ms), _get_level(state, site) - LEVEL_STEP)
     return _set_level(state, site, level)
 
 
@@ -78,13 +80,13 @@ def record_missed_turn(state: WalkState, site: int, elapsed_ms: int) -> WalkStat
     An `elapsed_ms` of 0 means that the weights for the visit had not arrived.
     """
     level = _get_level(state, site)
-    level = max(level, _compute_level(state, elapsed_ms)) if elapsed_ms else level + 1
+    level = max(level, _compute_level(state, elapsed_ms)) if elapsed_ms else level + LEVEL_STEP
     return _set_level(state, site, level)
 
 
 def _compute_level(state: WalkState, turnaround_ms: int) -> int:
     slowdown = turnaround_ms / (state.typical_turnaround_ms or turnaround_ms)
-    return math.ceil(LEVELS_PER_OCTAVE * math.log2(slowdown / LEVEL_TOLERANCE))
+    return math.ceil(LEVELS_PER_OCTAVE * math.log2(slowdown)) if slowdown > LEVEL_TOLERANCE else 0
 
 
 def _get_level(state: WalkState, site: int) -> int:

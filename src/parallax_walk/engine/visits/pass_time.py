@@ -10,7 +10,7 @@ GRACE_ROUND_SHARE, MIN_GRACE_RATIO, MAX_GRACE_RATIO = 0.04, 0.2, 1.5
 MIN_GRACE_S = 0.05
 # A slower site sets the token's pace only if a round is long enough for it to start in time. It is
 # then ready when a typical site would be.
-MAX_PACING_SLOWDOWN = 1.5
+MAX_PACING_SLOWDOWN = 1.7
 # A site up to the first slowdown has an update in each group of the second number of turns.
 MAX_PROTECTED_SLOWDOWN, MAX_TURNS_PER_UPDATE = 8, 4
 
@@ -46,10 +46,11 @@ def get_pass_time(
     else:
         download_s = max(0.0, typical_s - schedule.record.typical_visit_ms / 1000)
         pass_at = received_at + is_pacing * (download_s + grace_s)
-    max_s = MAX_PROTECTED_SLOWDOWN * LEVEL_TOLERANCE * typical_s + grace_s
+    max_slowdown = MAX_PROTECTED_SLOWDOWN * LEVEL_TOLERANCE
+    max_s = max_slowdown * typical_s + grace_s
     if is_pacing and has_too_many_passes(schedule.walk, schedule.depth):
         pass_at = received_at + max_s
-    if pass_count >= MAX_TURNS_PER_UPDATE - 1 and slowdown <= MAX_PROTECTED_SLOWDOWN:
+    if pass_count >= MAX_TURNS_PER_UPDATE - 1 and slowdown <= max_slowdown:
         pass_at = max(pass_at, origin_at + max_s)
     if schedule.record.kind is Kind.PASS:
         # Otherwise a consortium in which no site is ready would fill the ledger with passes.
