@@ -11,6 +11,7 @@ from parallax_walk.engine.visits.committee import (
 )
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.committees import get_committee_size
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.records import Committee, Entry, Kind, Record
 from parallax_walk.protocol.state import Candidacy
@@ -76,7 +77,10 @@ def plan_repaired_committee(context: Context, parent: Record) -> Committee | Non
     has_other_lists = context.plan_memberships(parent) != parent.memberships
     # Only all members could replace a founding committee, so it votes even if no site can train.
     if has_other_lists or parent.is_founding:
-        return successors or parent.child_acceptors
+        committee = successors or parent.child_acceptors
+        # A member that was just added may have no voter id yet.
+        is_complete = len(committee) >= get_committee_size(len(topology.get_view().members))
+        return committee if is_complete else None
     return None
 
 
