@@ -17,6 +17,9 @@ from parallax_walk.protocol.messages import ConfirmationRequest, MemberRequest, 
 from parallax_walk.protocol.saves import WEIGHT_COPY_COUNT
 from parallax_walk.protocol.state import get_remaining_lease_s
 
+# The first round after an election or a term covers few updates, so the next one follows sooner.
+TRANSITION_INTERVAL_SHARE = 0.25
+
 
 @dataclass(slots=True)
 class _Preparation:
@@ -46,6 +49,8 @@ class Coordinator:
         # The start and the weights of the last round that reached this site, from any coordinator.
         self._round_started_at, self._round_weights_hash = -math.inf, b""
         self._round_keeper_count = 0
+        self._round_election_id = replica.anchor.election_id
+        self._was_round_transitional = False
         self._wakeup_at = self._requested_at = -math.inf
         self._last_request: object = None
         context.network.subscribe(WeightsKept, self._receive_keeper)
@@ -109,6 +114,8 @@ class Coordinator:
         has_news = is_coordinator and state.anchor.rank > state.witnessed.rank
         if has_news or any(item.request.is_urgent for item in state.confirmations.values()):
             interval_s = get_round_interval_s(context)
+            if self._was_round_transitional and has_log(context, self._replica.latest.chain):
+                interval_s *= TRANSITION_INTERVAL_SHARE
         elif state.confirmations:
             interval_s = timeouts.IDLE_ROUND_INTERVAL_S
         else:
@@ -161,5 +168,10 @@ class Coordinator:
             self._round_started_at = self._context.get_time()
             self._round_weights_hash = request.committed.anchor.weights_hash
             self._round_keeper_count = request.keeper_count
+            record = request.committed.anchor
+            self._was_round_transitional = record.election_id != self._round_election_id or (
+                record.closes_term and record.rank > self._replica.state.witnessed.rank
+            )
+            self._round_election_id = record.election_id
             if request.keeper_count:
-                self._backups.record_backup(request.committed.anchor)
+                self._backups.record_backup(record)
