@@ -58,3 +58,7 @@ Among four sites, one with writes of 1.4 s, a version took 45 s (simulated, mean
 and each waited behind a queue of superseded weights. Such a disk now gets only the newest weights, its database write is assembled when the disk is free instead of when it is queued, and
 the evaluator keeps its baseline in memory. That gives 28 s (mean of eleven). The first rule alone gave 34 s in one interval, and the second changed little without the third.
 The expected failure asks for 20 s, which 0.5.0 reached without witness rounds. Each record still takes five or six of that disk's writes.
+
+## Links too slow for the token itself
+
+At 3 kB/s, the token's own two hops took as long as the rest of a round, and nothing timed them. A site with a measured rate now charges itself that time, like a suspension.

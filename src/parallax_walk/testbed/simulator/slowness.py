@@ -81,7 +81,10 @@ class SlownessChecker:
     def _has_stalled(self, site: int) -> bool:
         outage_ended_at = self._simulation.links.outage_ended_at.get(site, -math.inf)
         stalled_at = max(self._suspended_at.get(site, -math.inf), outage_ended_at)
-        return self._simulation.loop.now - stalled_at <= FAULT_MEMORY_S
+        return self._simulation.loop.now - stalled_at <= FAULT_MEMORY_S or any(
+            min(end.bytes_per_s, end.peer.bytes_per_s) < end.declared_bytes_per_s
+            for end in self._simulation.links.endpoints[site].values()
+        )
 
     def _was_delayed(self, record: Record, turn_started_at: float) -> bool:
         """Return whether a sequential turn took longer than a tolerable training."""
