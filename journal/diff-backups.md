@@ -39,7 +39,13 @@ A receiver and an author that both stop at the handoff leave the same gap.
 - **The rebuild precedes the old rules, and changes none.** It ends with an ordinary snapshot at the candidate, which the next survey or call finds.
   Diffs are summed 32 at a time. If a sum fails its hash, they are applied singly, and the damaged one is fetched from its other site.
 
+## Small consortia
+
+The promise check on 11 real nodes restored all sites but one. The recovery dropped three updates that this site had acknowledged: it had their diffs, and not those between them.
+Ten disks at once are plausible only where they are nearly all. With up to 16 members, every member therefore keeps the log, and a receiver waits for its own copy, as in 0.5.0.
+That at most doubles the copies of a diff. Complete weights at each receiver would cost twenty diffs an update. A member that cannot keep up gets no diffs, and saves as in a large consortium.
+
 ## What remains
 
-A save is lost only with the eight log disks *and* every backup of one update since the newest surviving weights: usually ten disks, and nine if its author or receiver keeps the log.
+With more members, a save is lost only with the eight log disks *and* every backup of one update since the newest surviving weights: usually ten disks, and nine if its author or receiver keeps the log.
 In 0.5.0 eight disks were enough, but the loss ended at the last surviving receiver. Now it reaches back to the first missing diff.

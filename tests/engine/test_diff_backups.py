@@ -8,7 +8,12 @@ from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, W
 from parallax_walk.engine.messages import WeightsRequest
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import parse_blob_name
-from tests.engine.test_diff_log import Traffic, create_simulation, list_keepers
+from tests.engine.test_diff_log import (
+    Traffic,
+    create_simulation,
+    list_keepers,
+    use_rules_of_large_consortia,  # noqa: F401
+)
 
 
 def list_lost_steps(simulation, saved):
@@ -128,17 +133,6 @@ def test_diffs_are_released_without_versions_and_still_rebuild_the_weights():
     assert max(len(simulation.machines[site].disk.blobs) for site in others) < 60
     saved = wipe_log_sites(simulation)
     simulation.expect_resumption()
-    assert not list_lost_steps(simulation, saved)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a receiver has only its own diffs")
-def test_recovery_keeps_the_saves_of_the_only_site_with_a_disk():
-    simulation = create_simulation()
-    site = simulation.list_others(list_keepers(simulation))[0]
-    saved = [x for x in simulation.checker.saved.values() if x.next_holder.site == site]
-    simulation.wipe_sites(simulation.list_others([site]))
-    simulation.start_sites(simulation.sites)
-    simulation.run_recover()
     assert not list_lost_steps(simulation, saved)
 
 

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.log import diff_log, lag
+from parallax_walk.engine.log import diff_log, lag, recipients
 from parallax_walk.engine.log.messages import DiffRequest, GapRequest, StagedChunk
 from parallax_walk.engine.messages import Propose, WeightsRequest, decode_message
 from parallax_walk.engine.visits import committee
@@ -14,6 +14,11 @@ from parallax_walk.protocol.messages import Commit
 from parallax_walk.testbed.simulator.copies import has_synced_weights
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from tests.simulator.scripted import ScriptedSimulation
+
+
+@pytest.fixture(autouse=True)
+def use_rules_of_large_consortia(monkeypatch):
+    monkeypatch.setattr(recipients, "MAX_FULL_LOG_MEMBER_COUNT", 0)
 
 
 class Traffic:

@@ -69,7 +69,7 @@ class Environment(Protocol):
         """Return whether the disk has a snapshot and every diff from there to these weights."""
 
     def has_stored_diff(self, weights_hash: bytes) -> bool:
-        """Return whether the disk has the staged diff that leads to these weights."""
+        """Return whether the disk has the diff to these weights, and the site needs no more."""
 
     def list_detached_diffs(self) -> dict[bytes, bytes]:
         """Return the base of each diff on the disk whose base is not, by the hash of its result."""

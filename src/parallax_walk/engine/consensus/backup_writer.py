@@ -11,7 +11,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import MIN_CHECKPOINT_INTERVAL, DiffLog
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
-from parallax_walk.engine.log.recipients import has_log, list_log_sites
+from parallax_walk.engine.log.recipients import has_full_log, has_log, list_log_sites
 from parallax_walk.engine.log.weight_target import WeightTarget
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, LEDGER_PRIORITY
@@ -51,6 +51,8 @@ class BackupWriter:
         context.network.subscribe(WeightsBackupRequest, self._receive_weights_request)
 
     def poll(self) -> None:
+        needs_own_weights = self._log.is_following and has_full_log(self._context)
+        self._replica.environment.needs_own_weights = needs_own_weights
         self._add_own_records()
         now = self._context.get_time()
         for record, deadline in list(self._deadlines.items()):
@@ -88,6 +90,7 @@ class BackupWriter:
             len(bases) > MIN_CHECKPOINT_INTERVAL
             and self._context.site not in list_log_sites(chain)
             and has_log(self._context, chain)
+            and not self._log.is_following
             and sum(map(bool, bases.values())) > self._log.get_checkpoint_interval()
         )
 

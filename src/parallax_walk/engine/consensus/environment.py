@@ -26,6 +26,8 @@ class SiteEnvironment:
         self.get_inventory = get_inventory
         self.max_protocol_level = context.upgrades.supported_levels.highest
         self.get_membership = context.topology.get_view
+        # Set while the site's own log will have the weights of each of its saves.
+        self.needs_own_weights = False
 
     @property
     def manifest_serial(self) -> int:
@@ -68,7 +70,7 @@ class SiteEnvironment:
         return self._weights.is_stored(weights_hash) and not is_blocked
 
     def has_stored_diff(self, weights_hash: bytes) -> bool:
-        return self._weights.files.has_diff(weights_hash)
+        return self._weights.files.has_diff(weights_hash) and not self.needs_own_weights
 
     def list_detached_diffs(self) -> dict[bytes, bytes]:
         return self._weights.files.list_detached_diffs()
