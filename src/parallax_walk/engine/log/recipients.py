@@ -13,6 +13,8 @@ MAX_LINK_SHARE = 0.75
 SPARE_TIMEOUT_S = 1.0
 # Unless they are paced, updates follow each other within this many times the planned interval.
 MAX_INTERVAL_RATIO = 4
+# In a consortium up to this size, one fault can take every disk but a receiver's.
+MAX_FULL_LOG_MEMBER_COUNT = 16
 
 
 def has_log(context: Context, chain: Chain) -> bool:
@@ -27,9 +29,21 @@ def list_log_sites(chain: Chain) -> set[int]:
     return sites if chain.tail.learner is None else sites | {chain.tail.learner}
 
 
+def has_full_log(context: Context) -> bool:
+    """Return whether every member keeps the log under lookahead."""
+    return len(context.topology.static_view.members) <= MAX_FULL_LOG_MEMBER_COUNT
+
+
+def list_follower_sites(context: Context, chain: Chain) -> set[int]:
+    if has_full_log(context) and has_log(context, chain):
+        return list_log_sites(chain) | context.topology.static_view.members
+    return list_log_sites(chain)
+
+
 def list_recipient_sites(context: Context, chain: Chain) -> set[int]:
     """Return the sites that get every record and diff. The spare ones get only repeats."""
-    return {site for site in list_log_sites(chain) if not is_spare_acceptor(context, chain, site)}
+    sites = list_follower_sites(context, chain)
+    return {site for site in sites if not is_spare_acceptor(context, chain, site)}
 
 
 def get_spare_timeout_s(chain: Chain) -> float:

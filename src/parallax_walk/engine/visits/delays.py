@@ -1,6 +1,7 @@
 """Measuring for how long a turn has delayed the token, and deciding which site that counts for."""
 
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.routing.network import CONTROL_SIZE
 from parallax_walk.engine.visits.pass_time import MAX_PROTECTED_SLOWDOWN
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.walk.penalties import MAX_UNCERTAIN_DELAY_MS, charge_delay
@@ -33,6 +34,10 @@ class DelayMeter:
             if site in advertisements and advertisements[site].is_unstable:
                 self._handoff_s[site] = handoff_s
                 break
+        if schedule.has_lookahead and schedule.has_slow_links(context.site):
+            # The token crosses these links twice.
+            transfer_s = 2 * CONTROL_SIZE / context.topology.get_measured_rate(context.site)
+            self._handoff_s[context.site] = max(self._handoff_s.get(context.site, 0.0), transfer_s)
 
     def record_wait(self, is_parent_committed: bool) -> None:
         """Call this in each poll that waits for the parent's weights, and when they have come.
