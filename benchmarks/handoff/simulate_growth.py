@@ -77,6 +77,7 @@ def main():
         ledger_retention_slots=arguments.retention_slots,
         privacy=PrivacySettings(planned_visit_count=2 * arguments.updates // arguments.sites),
     )
+    gc.set_threshold(200_000, 100, 1000)
     world = Simulation(schedule)
     world.checker = IgnoredCalls()
     world.checker.check_batch = lambda *arguments: arguments[-1]
