@@ -9,8 +9,9 @@ from parallax_walk.engine.log.diff_log import DiffLog
 from parallax_walk.engine.log.recipients import has_log, list_recipient_sites
 from parallax_walk.engine.log.weight_target import WeightTarget
 from parallax_walk.engine.visits.schedule import Schedule
+from parallax_walk.engine.weights.fetcher import ENCODED_BYTES_PER_S
+from parallax_walk.engine.weights.server import COPY_PRIORITY
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.overlay.router import LEDGER_PRIORITY
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
 from parallax_walk.protocol.inputs import AcknowledgeSaves
@@ -30,6 +31,8 @@ COMMIT_LEAD_MS = 250
 # A receiver of a staged diff waits for a round with enough keepers for this long, and for two
 # downloads of new acceptors. Otherwise hundreds of receivers would compete with those.
 KEEPER_TIMEOUT_S = 2.5
+# About this many receivers in the whole network then download weights at a time.
+MAX_DOWNLOAD_COUNT = 3
 # A site is behind if it has lacked received diffs for the first time, and now lacks several. It
 # stays so for as long again, up to the second, so that its link also carries versions.
 BACKLOG_TIMEOUT_S, MAX_REST_S = 0.4, 4.0
@@ -43,7 +46,7 @@ class ReceiverRole:
         self._replica = replica
         self._weights = weights
         self._log = log
-        self._target = WeightTarget(context, weights, "save", LEDGER_PRIORITY - 1)
+        self._target = WeightTarget(context, weights, "save", COPY_PRIORITY)
         self._committed_records: list[Record] = []
         # Since when a save has been witnessed without its keepers or its diff.
         self._unprotected_since = math.inf
@@ -101,16 +104,21 @@ class ReceiverRole:
             self._unprotected_since, self._target.committed = math.inf, None
             return
         self._unprotected_since = min(self._unprotected_since, now)
-        download_s = self._context.snapshot_size / self._context.network.slowest_bytes_per_s
-        is_due = (
-            now - self._unprotected_since > KEEPER_TIMEOUT_S + 2 * download_s
-            and not self._log.is_following
-        )
+        timeout_s = self._get_keeper_timeout_s(witnessed.anchor.step - saves[0].entry.record.step)
+        is_due = now - self._unprotected_since > timeout_s and not self._log.is_following
         if is_due and (fetched := self._target.require_weights(witnessed)):
             assert self._target.committed is not None
             record = self._target.committed.anchor
             self._replica.add_label(create_label(record, record))
             weights.files.save(fetched, as_snapshot=True)
+
+    def _get_keeper_timeout_s(self, later_update_count: int) -> float:
+        """The receivers of the later updates wait too, so their downloads are spread by index."""
+        context, site_count = self._context, len(self._context.manifest.sites)
+        download_s = context.snapshot_size / context.network.slowest_bytes_per_s
+        answer_s = download_s + context.snapshot_size / ENCODED_BYTES_PER_S
+        index = context.site * min(site_count, later_update_count) // site_count
+        return KEEPER_TIMEOUT_S + 2 * download_s + index // MAX_DOWNLOAD_COUNT * answer_s
 
     def _require_received_weights(self, entries: list[Entry]) -> None:
         """The token may have left before its weights arrived, and a save still needs them."""

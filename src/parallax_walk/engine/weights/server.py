@@ -11,8 +11,10 @@ from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.fetcher import Fetcher
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.errors import ParallaxError
-from parallax_walk.overlay.router import PUBLICATION_PRIORITY, TOKEN_PRIORITY
+from parallax_walk.overlay.router import LEDGER_PRIORITY, PUBLICATION_PRIORITY, TOKEN_PRIORITY
 
+# That of complete weights which a site stores only as a further copy.
+COPY_PRIORITY = LEDGER_PRIORITY - 1
 # A request can overtake the proposal that announces its weights.
 MIN_WAIT_S = 0.15
 MAX_WAIT_S = 1.8
@@ -54,6 +56,8 @@ class WeightServer:
         # The estimated end time of each upload of a version.
         self._version_end_times: list[float] = []
         self._waiting: list[tuple[int, WeightsRequest, float]] = []
+        # The one request of COPY_PRIORITY for which this site is loading or encoding weights.
+        self._copy_request: WeightsRequest | None = None
         context.network.subscribe(WeightsRequest, self._receive_request)
 
     @property
@@ -76,6 +80,14 @@ class WeightServer:
             if diff := self._cache.get_version_diff(weights_hash, base_hash):
                 self._send_blob(origin, request, weights_hash, base_hash, diff)
                 return True
+        if request.priority == COPY_PRIORITY and any(
+            item in self._cache or item in self._files for item in request.weights_hashes
+        ):
+            # Each answer takes a compute thread, which the diffs and checkpoints of a walk need.
+            if self._copy_request is not None:
+                self._context.network.send(origin, WeightsMissing(request.request_id))
+                return True
+            self._copy_request = request
         for weights_hash in request.weights_hashes:
             if entry := self._cache.get(weights_hash):
                 self._answer_from_memory(origin, request, entry)
@@ -174,6 +186,8 @@ class WeightServer:
         blob: bytes | ParallaxError,
     ) -> None:
         network = self._context.network
+        if request is self._copy_request:
+            self._copy_request = None
         if isinstance(blob, ParallaxError) or not blob:
             network.send(origin, WeightsMissing(request.request_id))
             return
