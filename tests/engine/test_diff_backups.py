@@ -62,7 +62,7 @@ def test_recovery_rebuilds_the_weights_although_most_updates_stayed_among_log_si
 def test_rebuild_skips_a_damaged_copy_and_survives_a_power_loss():
     simulation = create_simulation(24, depth=12)
     saved = wipe_log_sites_during_power_loss(simulation)
-    record = next(x for x in saved if len(list_diff_files(simulation, x)) == 2)
+    record = next(x for x in reversed(saved) if len(list_diff_files(simulation, x)) == 2)
     disk, name = list_diff_files(simulation, record)[0]
     disk.blobs[name] = disk.blobs[name][:-9] + bytes(9)
     simulation.checker.check_event = ignore_rejections(simulation.checker.check_event)
