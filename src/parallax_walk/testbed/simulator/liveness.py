@@ -1,14 +1,18 @@
 """Checks that the walk, the ledger and reads recover once only permanent faults remain."""
 
+import math
 from functools import partial
+from statistics import median
 
 from parallax_walk.admin.audit import audit_rows
 from parallax_walk.engine.pauses import Pause, get_pause
+from parallax_walk.protocol.records import Kind
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import MANIFEST_HISTORY_PREFIX
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.history import can_prove_ancestor
 from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.slowness import MAX_PASS_COUNT, MAX_SLOWDOWN
 from parallax_walk.testbed.simulator.stalls import (
     find_false_pause,
     find_largest_component,
@@ -77,7 +81,7 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
                 raise ViolationError(
                     f"liveness: no update in {stall_s:.0f} s after step {step}; {problem}"
                 )
-        if step - settled_step > get_max_gap_updates(len(simulation.machines)):
+        if step - settled_step > _get_max_wait_updates(simulation, unvisited, start.slot):
             if is_minority:
                 return None
             if set(unvisited) <= set(list_stale_sites(simulation, connected)):
@@ -94,6 +98,23 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
     if not checker.is_exempt and healthy:
         _audit_site(simulation, simulation.random.choice(healthy))
     return None
+
+
+def _get_max_wait_updates(simulation: Simulation, sites: list[int], start_slot: int) -> int:
+    """A site that has had the token and passed it on has further turns for its update."""
+    count, median_s = (
+        len(simulation.machines),
+        median(map(simulation.get_visit_s, simulation.hosts)),
+    )
+    records = simulation.checker.chosen[start_slot:]
+    passing_sites = {record.author for record in records if record.kind is Kind.PASS}
+    turn_counts = (
+        (MAX_PASS_COUNT + 1) * math.ceil(simulation.get_visit_s(site) / median_s / MAX_SLOWDOWN)
+        if site in passing_sites
+        else 1
+        for site in sites
+    )
+    return min(turn_counts) * get_max_gap_updates(count)
 
 
 def _get_stall_timeout_s(simulation: Simulation, sites: list[int]) -> float:
