@@ -276,3 +276,16 @@ def test_site_behind_a_slow_link_starts_its_first_visit_early(monkeypatch, no_ta
     assert (fast.cohort - slow.cohort) % (SITE_COUNT // 2) == slow.lead_cohort_count == 3
     # A site stays in the cohort for which it has asked.
     assert cohorts.plan_timing(context, schedule, fast) == fast
+
+
+def test_base_that_another_group_evicts_is_not_loaded(monkeypatch, no_tail):
+    simulation = RecordedSimulation(monkeypatch, 4, create_scenario(9, train_ms=800))
+    simulation.run_updates(18)
+    create_delivery = distributor.Distributor._create_delivery
+
+    def evict_bases(source, *arguments):
+        source._bases.clear()
+        return create_delivery(source, *arguments)
+
+    monkeypatch.setattr(distributor.Distributor, "_create_delivery", evict_bases)
+    simulation.run_updates(18)

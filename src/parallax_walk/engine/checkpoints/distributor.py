@@ -198,7 +198,8 @@ class Distributor:
             group = {site: requests[site] for site in sites}
             delivery = self._create_delivery(checkpoint, group, schedule)
             encode_delta = partial(self._encode_delta, delivery, checkpoint)
-            if base_hash is None:
+            # The delta of an earlier group may have evicted this base.
+            if base_hash is None or not self._has_base(base_hash):
                 encode_delta(None)
             elif base_hash in self._bases:
                 encode_delta(CachedWeights(self._bases[base_hash][0]))
