@@ -289,3 +289,18 @@ def test_base_that_another_group_evicts_is_not_loaded(monkeypatch, no_tail):
 
     monkeypatch.setattr(distributor.Distributor, "_create_delivery", evict_bases)
     simulation.run_updates(18)
+
+
+def test_checkpoint_does_not_wait_for_its_commit(monkeypatch, no_tail):
+    simulation = RecordedSimulation(monkeypatch, 6, create_scenario(16, train_ms=800))
+    simulation.run_updates(16)
+    records, send_checkpoint = [], Delivery.send_checkpoint
+
+    def record_checkpoint(delivery, *arguments):
+        records.append((delivery._record, simulation.checker.chosen[-1]))
+        send_checkpoint(delivery, *arguments)
+
+    monkeypatch.setattr(Delivery, "send_checkpoint", record_checkpoint)
+    simulation.run_updates(8)
+    assert any(record.slot > chosen.slot for record, chosen in records)
+    assert not simulation.event_counts["early_visit_dropped"]
