@@ -10,7 +10,7 @@ from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.checkpoints import cohorts, distributor
 from parallax_walk.engine.checkpoints.cohorts import group_by_base
 from parallax_walk.engine.checkpoints.delivery import Delivery
-from parallax_walk.engine.checkpoints.messages import DeltaChunk
+from parallax_walk.engine.checkpoints.messages import CheckpointRequest, DeltaChunk, Timing
 from parallax_walk.engine.visits.schedule import Schedule as TurnSchedule
 from parallax_walk.testbed.scenario import create_scenario
 from parallax_walk.testbed.simulator.schedule import Schedule
@@ -304,3 +304,23 @@ def test_checkpoint_does_not_wait_for_its_commit(monkeypatch, no_tail):
     simulation.run_updates(8)
     assert any(record.slot > chosen.slot for record, chosen in records)
     assert not simulation.event_counts["early_visit_dropped"]
+
+
+def test_overdue_retries_of_a_cohort_share_one_checkpoint(monkeypatch, no_tail):
+    simulation = RecordedSimulation(monkeypatch, 4, create_scenario(16, train_ms=800))
+    simulation.run_updates(8)
+    acceptors = simulation.list_acceptors()
+    source, counts = simulation.hosts[acceptors[0]].engine._distributor, []
+    sites = [site for site in simulation.hosts if site not in acceptors][:4]
+    send_deltas = source._send_deltas
+
+    def record_deltas(checkpoint, requests, schedule):
+        counts.append(sum(request.request_id == -1 for request in requests.values()))
+        send_deltas(checkpoint, requests, schedule)
+
+    source._send_deltas = record_deltas
+    for site in sites:
+        source._receive_request(site, CheckpointRequest(-1, 0, Timing(99, 4, 64, None), [], True))
+        simulation.loop.run_for(0.03)
+    simulation.loop.run_for(0.2)
+    assert [count for count in counts if count] == [4]

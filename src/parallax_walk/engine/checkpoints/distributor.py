@@ -31,6 +31,8 @@ from parallax_walk.protocol.records import Record
 
 # A site repeats its request while it waits.
 REQUEST_LIFETIME_S = 6.0
+# When a source fails, its cohort's retries arrive within this time, and each is already overdue.
+RETRY_GATHERING_S = 0.15
 # Data may be on its way for this long, and the failure of a link takes seconds to show.
 PATH_WATCH_S = 60.0
 # A delta from a site's previous checkpoint is smaller than one from the published version.
@@ -45,6 +47,8 @@ class _Waiting:
     expires_at: float
     # The head of the log when the request fell due.
     due_at: Record | None = None
+    # A held request is answered only together with another.
+    is_held: bool = True
 
 
 class Distributor:
@@ -119,7 +123,16 @@ class Distributor:
         old = self._waiting.get(origin)
         due_at = old.due_at if old and old.request.request_id == request.request_id else None
         expires_at = self._context.get_time() + REQUEST_LIFETIME_S
-        self._waiting[origin], self._examined = _Waiting(request, expires_at, due_at), None
+        self._waiting[origin] = item = _Waiting(request, expires_at, due_at)
+        if request.is_retry:
+            self._context.host.clock.call_later(
+                RETRY_GATHERING_S, partial(self._admit_request, item)
+            )
+        else:
+            self._admit_request(item)
+
+    def _admit_request(self, item: _Waiting) -> None:
+        item.is_held, self._examined = False, None
         self._context.request_poll()
 
     def _mark_due_requests(self, schedule: Schedule, head: Record) -> None:
@@ -143,7 +156,8 @@ class Distributor:
         for (_, size), members in cohorts.items():
             members = [member for member in members if member[1] < size]
             counts = [remaining for _, remaining in members]
-            if counts and (fmean(counts) <= 0 or min(counts) <= -size):
+            is_admitted = not all(item.is_held for item, _ in members)
+            if is_admitted and (fmean(counts) <= 0 or min(counts) <= -size):
                 for item, _ in members:
                     item.due_at = head
 

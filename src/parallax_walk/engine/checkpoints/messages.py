@@ -30,6 +30,8 @@ class CheckpointRequest(Message, frozen=True, tag=85):
     timing: Timing
     # The weights from which the sender can decode a delta, the smallest delta first.
     base_hashes: list[bytes]
+    # An earlier request for this turn has failed.
+    is_retry: bool = False
 
 
 class DeltaChunk(Message, frozen=True, tag=86):

@@ -98,7 +98,8 @@ class StartWeights:
         self._weights = weights
         self._attempt: _Attempt | None = None
         self._required_at = -math.inf
-        self._failure_count = 0
+        # The attempts for the next turn, and those of them that timed out or brought damaged data.
+        self._attempt_count = self._failure_count = 0
         self._was_late = False
         self._failed_at: dict[int, float] = {}
         # After a delta has failed to verify, the next request names no base.
@@ -142,7 +143,8 @@ class StartWeights:
 
     def release(self) -> None:
         """Call this after starting a visit on the result of `require`, or after refusing it."""
-        attempt, self._attempt, self._failure_count = self._attempt, None, 0
+        attempt, self._attempt = self._attempt, None
+        self._attempt_count = self._failure_count = 0
         weights = self._base and self._base[1]
         if not isinstance(weights, Weights) or is_base_small(weights):
             return
@@ -221,10 +223,12 @@ class StartWeights:
                 return
             source = min(sources, key=lambda site: self._failed_at.get(site, -math.inf))
             self._attempt = _Attempt(context.create_id(), source, timing, tail, now)
+            self._attempt_count += 1
         attempt = self._attempt
         if not attempt.has_begun and now >= attempt.sent_at + REPEAT_INTERVAL_S:
             attempt.sent_at, attempt.known, attempt.timing = now, tail, timing
-            request = CheckpointRequest(attempt.request_id, tail.slot, timing, self._list_bases())
+            bases, is_retry = self._list_bases(), self._attempt_count > 1
+            request = CheckpointRequest(attempt.request_id, tail.slot, timing, bases, is_retry)
             context.network.send(attempt.source, request)
 
     def _list_bases(self) -> list[bytes]:
