@@ -52,7 +52,12 @@ Ending the doubt automatically after a full `--snapshot` was rejected: a source 
 ## Who is old
 
 The importer's pairs cover a changed number that keeps its note identifiers, or that has no identifiers and keeps two texts. They miss a migration that changes both numbers and identifiers, so texts are compared too.
-One shared text cannot suffice in general: a patient with 30 notes would soon meet a rare template and lose the budget. It counts only for a new patient with at most two notes.
+One shared text cannot suffice in general: a patient with 30 notes would soon meet a rare template and lose the budget. It counts only if either number has at most two notes.
+
+The first rule compared only the texts of the current import, and lowered only the number that received them. On real nodes, 139 retired patients whose two old texts
+arrived on separate nights got a second budget. So did those whose texts were filed under the retired number afterwards. The rule is now a relation on everything
+that the store has had, and it joins the same components as the links, so no order of imports can matter. A night on the store below costs 1.48, 1.57 and 1.44
+CPU seconds instead of 1.09, 1.19 and 1.10.
 
 ## Verification
 

@@ -1,6 +1,7 @@
 """New patients get a budget of their own, and nobody gets a second one."""
 
 import contextlib
+import itertools
 import shutil
 from random import Random
 from unittest.mock import Mock
@@ -339,3 +340,42 @@ def test_true_spending_of_every_person_stays_within_one_budget(hospital, seed):
         run_operation()
         history.release_results()
     assert max(site.get_cohort_status().number for site in history.sites) >= 2
+
+
+SHARED_TEXT_ROWS = [
+    ("mrn-person-0", "b", "person-0 letter"),
+    ("returned", "c", "person-0 visit 0"),
+    ("returned", "d", "person-0 letter"),
+]
+
+
+@pytest.mark.parametrize("rows", list(itertools.permutations(SHARED_TEXT_ROWS)))
+def test_two_shared_texts_retire_a_number_in_any_order_of_imports(hospital, site, rows):
+    own_rows = [("returned", f"own-{index}", f"person-0 stay {index}") for index in range(3)]
+    extra_row = ("mrn-person-0", "e", "person-0 consultation")
+    for batch in ([extra_row, *own_rows], *([row] for row in rows)):
+        hospital.import_rows([("mrn", "note_id", "text"), *batch], *ONLY_TRAINING)
+    names = admit_patients(hospital)
+    assert site.spend_budget() == names
+
+
+def test_number_with_shared_texts_follows_a_later_link_of_the_other(hospital, site):
+    rows = [(number, f"{number}{i}", f"person-0 stay {i}") for number in "xy" for i in range(3)]
+    hospital.import_rows([("mrn", "note_id", "text"), *rows], *ONLY_TRAINING)
+    run_data_command("link", hospital.notes, "mrn-person-0", "x")
+    names = admit_patients(hospital)
+    assert site.spend_budget() == names
+
+
+@pytest.mark.parametrize("is_patient_first", [False, True])
+def test_text_without_a_patient_retires_an_existing_number(hospital, site, is_patient_first):
+    header = ("mrn", "note_id", "text")
+    hospital.import_rows([header, ("7", "n1", "anonymous stay")], *ONLY_TRAINING)
+    imports = [
+        ([header[1:], ("n2", "anonymous visit")], "--source", "letters"),
+        ([header, ("7", "n3", "anonymous visit")],),
+    ]
+    for rows, *arguments in reversed(imports) if is_patient_first else imports:
+        hospital.import_rows(rows, *ONLY_TRAINING, "--trust-note-ids", *arguments)
+    names = admit_patients(hospital)
+    assert site.spend_budget() == names

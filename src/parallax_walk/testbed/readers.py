@@ -41,7 +41,9 @@ async def run_readers(
             start = time.time() - start_time
             status, step, digest, server_ms = await send_read(session, api_urls[site_id], min_step)
             end = time.time() - start_time
-            record_read(Read(start, end, reader, site_id, step, digest, min_step, status, server_ms))
+            record_read(
+                Read(start, end, reader, site_id, step, digest, min_step, status, server_ms)
+            )
             if min_step is not None and step is not None:
                 min_step = max(min_step, step)
             if generator.random() < readers.switch_probability:

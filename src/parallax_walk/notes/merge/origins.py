@@ -14,25 +14,25 @@ UNION ALL SELECT substr(value, 1, {DIGEST_BYTES}), substr(value, {DIGEST_BYTES +
 FROM withdrawal_entries WHERE kind = '{Kind.SAME_PATIENT}'"""
 # A text that more record numbers have had is a template.
 _MAX_HOLDER_COUNT = 5
-_IS_NEW_TEXT = "text_digest IN (SELECT text_digest FROM new_texts)"
+# Two numbers that have ever had two equal texts, or one if either has at most two notes. It reads
+# all texts, so that the order and batching of the imports do not matter.
+_SELECT_NUMBERS_WITH_SHARED_TEXTS = f"""
+WITH holders AS (
+    SELECT text_digest, patient FROM heads WHERE patient != x'' AND text_digest != x''
+    UNION ALL SELECT text_digest, patient FROM history WHERE patient != x'' AND text_digest != x''),
+shared AS (SELECT DISTINCT * FROM holders WHERE text_digest IN (
+    SELECT text_digest FROM holders GROUP BY 1
+    HAVING count(DISTINCT patient) BETWEEN 2 AND {_MAX_HOLDER_COUNT}))
+SELECT first.patient, second.patient FROM shared AS first JOIN shared AS second USING (text_digest)
+WHERE first.patient < second.patient GROUP BY 1, 2
+HAVING count(*) > 1 OR EXISTS (SELECT 1 FROM units WHERE digest IN (first.patient, second.patient)
+    AND (SELECT count(*) FROM notes WHERE unit_id = coalesce(successor_id, units.unit_id)) <= 2)"""
 _MARK_OLD_UNITS = (
-    # A patient who has two texts of another, or a new one with half of their texts from another.
-    """CREATE TEMPORARY TABLE new_texts AS SELECT DISTINCT text_digest, unit_id
-    FROM pending CROSS JOIN notes USING (note_id) WHERE patient != x''""",
-    "CREATE INDEX new_texts_by_text ON new_texts (text_digest)",
-    f"""WITH holders AS (
-        SELECT text_digest, patient, count(*) OVER (PARTITION BY text_digest) AS holder_count FROM (
-            SELECT text_digest, patient FROM heads WHERE {_IS_NEW_TEXT}
-            UNION SELECT text_digest, patient FROM history WHERE {_IS_NEW_TEXT}))
-    INSERT INTO origins SELECT new_id, min(old_position) FROM (
-        SELECT new_texts.unit_id AS new_id, old_position
-        FROM holders CROSS JOIN new_texts USING (text_digest) CROSS JOIN (
-            SELECT digest, {POSITION} AS old_position FROM {UNITS_WITH_ORIGINS}) ON digest = patient
-        WHERE holder_count <= {_MAX_HOLDER_COUNT} AND old_position < new_id GROUP BY new_id, patient
-        HAVING count(*) > 1 OR new_id > :last_unit_id
-            AND (SELECT count(*) FROM notes WHERE unit_id = new_id) <= 2)
-    GROUP BY new_id ON CONFLICT DO UPDATE SET position = min(position, excluded.position)""",
-    "DROP TABLE new_texts",
+    # A patient with a text that is also stored without a patient.
+    """REPLACE INTO origins SELECT unit_id, 0 FROM notes WHERE patient != x'' AND text_digest IN (
+        SELECT digest FROM pending CROSS JOIN notes USING (note_id)
+        CROSS JOIN units ON digest = text_digest
+        WHERE EXISTS (SELECT 1 FROM notes AS other WHERE other.unit_id = units.unit_id))""",
     # A patient with a note that was a unit of its own, or a new one with a formerly stored note.
     """REPLACE INTO origins SELECT notes.unit_id, 0 FROM pending CROSS JOIN notes USING (note_id)
     WHERE EXISTS (SELECT 1 FROM units AS former WHERE digest IN (text_digest, id_digest)
@@ -52,7 +52,10 @@ def record_arrivals(withdrawals: Withdrawals) -> None:
     for statement in _MARK_OLD_UNITS if last_unit_id else _MARK_OLD_UNITS[-1:]:
         execute(statement, {"last_unit_id": last_unit_id})
     query = f"SELECT {POSITION}, unit_id FROM {UNITS_WITH_ORIGINS} WHERE digest = ?"
-    for numbers in Components(execute(_SELECT_RELATED_NUMBERS)).list_members().values():
+    pairs = execute(_SELECT_RELATED_NUMBERS).fetchall()
+    if last_unit_id:
+        pairs += execute(_SELECT_NUMBERS_WITH_SHARED_TEXTS)
+    for numbers in Components(pairs).list_members().values():
         units = sorted(row for number in numbers for row in execute(query, (number,)))
         for position, unit_id in units:
             if position > units[0][0]:
