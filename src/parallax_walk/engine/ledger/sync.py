@@ -14,6 +14,7 @@ from parallax_walk.config.recovery_histories import is_history_ambiguous, select
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import DiskBusyError
+from parallax_walk.engine.ledger.replies import decode_reply, encode_reply
 from parallax_walk.engine.ledger.stored_rows import (
     CERTIFICATE_INTERVAL,
     MAX_ROW_COUNT,
@@ -232,25 +233,26 @@ class LedgerSync:
         limit = MAX_URGENT_ROW_COUNT if request.is_urgent else MAX_ROW_COUNT
         priority = TOKEN_PRIORITY if request.is_urgent else LEDGER_PRIORITY
 
-        def read_rows() -> list[LedgerRow]:
+        def read_reply() -> LedgerRows:
             first_slot = self._scanner.get_first_verified_slot(manifest)
             gaps = [
                 range(max(start, first_slot), min(stop, last_slot + 1))
                 for start, stop in requested
                 if 0 < start <= anchor.slot
             ]
-            return read_requested_rows(self._store, gaps, limit)
+            return encode_reply(read_requested_rows(self._store, gaps, limit))
 
-        self._run_io(read_rows, lambda rows: self._send_message(origin, LedgerRows(rows), priority))
+        self._run_io(read_reply, lambda reply: self._send_message(origin, reply, priority))
 
     def _receive_rows(self, origin: int, message: LedgerRows) -> None:
         self._unanswered_since = math.inf
         del self._reply_deadlines[-1:]
-        rows = self._select_expected(message.rows)
+        received = decode_reply(message)
+        rows = self._select_expected(received)
         if self._is_replacing:
             self._replace_rows(origin, list(filter(self._is_intact, rows)))
         else:
-            self._link_rows(origin, rows, is_truncated=len(message.rows) == MAX_ROW_COUNT)
+            self._link_rows(origin, rows, is_truncated=len(received) == MAX_ROW_COUNT)
 
     def _link_rows(self, origin: int, rows: list[LedgerRow], is_truncated: bool) -> None:
         runs = _split_into_runs(rows, self._replica.anchor.generation)
