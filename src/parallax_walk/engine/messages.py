@@ -129,6 +129,8 @@ class LedgerRequest(Message, frozen=True, tag=18):
 
 class LedgerRows(Message, frozen=True, tag=19):
     rows: list[LedgerRow]
+    # If present, it takes the place of `rows`. See `ledger.replies`.
+    compressed_rows: bytes = b""
 
 
 class AncestryRequest(Message, frozen=True, tag=44):
