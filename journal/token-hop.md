@@ -79,3 +79,17 @@ It costs two long hops each time, and the bound on the wait counts one turn a ro
 
 A hop whose result is ready takes about 30 ms in the mean on a saturated host, and under 20 at the median, against an aim of 15. The links take 8.6 ms and the holder about 3.5, tracer included.
 The other 18 are waits for a CPU. So about 13 ms are expected on separate machines, which was not measured. The holder's time is spread over a dozen steps of 0.1 to 0.6 ms that run once a round, on cold caches.
+
+## Depth 0
+
+On 600 nodes, `460da1db` had 87.8 to 88.8% of the ceiling over 160 s, and 89.4 to 90.6% in the second half. Release 0.5.0 had 90.5 to 91.0% over 100 s. None of the changes above was in that commit.
+Single runs on 300 nodes, of 45 s, gave 85.6% at `f43ddc6f` and 87.8% in 0.5.0. Ordinary handoffs took as long in both. The rest was:
+
+| Cause | Cost |
+|---|---|
+| A save waits for a witness round, so a run ends with more unsaved work | 1.0 s against 0.15 s, once. That is 0.5% of 160 s, and 0.1% of the whole scenario |
+| The first visit waits for its reservation | 1.1 s, once. The first visit of 0.5.0 took 0.9 s longer than its training too |
+| **A site that had surveyed its notes before it reserved** | 0.8 and 1.6 s, at the same one of about 75 visits in two runs |
+
+That site forecast its step at the higher Rényi orders from the survey, whose sample rate differs. It reserved 4.71 at order 5 and spent 6.39, so it held the token for a batch and a witness round.
+Such a site now reserves no higher order, like one without any charge. The fix has a unit test. It was not timed on real nodes, and how many sites met this case among 600 is not known.
