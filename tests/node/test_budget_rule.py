@@ -175,6 +175,18 @@ def test_forecast_covers_each_planned_visit(unit_count):
         assert covers_costs(reservation.costs, history.compute_totals(accountant.order))
 
 
+@pytest.mark.parametrize("unit_count", [20_000, 2_000_000])
+def test_forecast_after_only_a_survey_covers_the_first_step(unit_count):
+    settings, history = TrainingSettings(), History()
+    accountant = create_filter(settings.privacy.epsilon, settings.privacy.delta)
+    # A survey costs as much as a step at the filter's order, but samples more of the units.
+    for count in (unit_count // 64, unit_count):
+        reservation = forecast_spending(history, settings.privacy).one_visit
+        plan = plan_step(settings, count, history.compute_cost("training", accountant))
+        history.charges[0, Mechanism("training", plan.noise_multiplier, plan.sample_rate)] = 1
+    assert covers_costs(reservation.costs, history.compute_totals(accountant.order))
+
+
 def test_reservation_after_a_recovery_replaces_one_of_an_abandoned_generation():
     abandoned = create_reservation(0.1, run_id=9, step_offset=1, position=(1, 500), serial=1)
     expected = create_reservation(0.2, run_id=2, step_offset=2, position=(1, 20), serial=1)

@@ -89,7 +89,9 @@ def _estimate_order_ratios(
 ) -> dict[int, float]:
     """Return the cost of the next visit at each order of `spent`, relative to `own_order`."""
     mechanisms = [item for _, item in history.charges if item.split == "training"]
-    if not any(spent.values()) or max(spent) <= own_order:
+    # A survey has another sample rate, so its costs at higher orders do not predict a step's.
+    has_only_survey = len(mechanisms) == 1 and not history.visit_count
+    if not any(spent.values()) or max(spent) <= own_order or has_only_survey:
         # A divergence does not fall as the order rises.
         return dict.fromkeys((min(order, own_order) for order in spent), 1.0)
     curves = [
