@@ -50,6 +50,8 @@ def test_run_keeps_the_members_and_the_limit_and_cancels_a_rollback(authority):
         (("--budget-share", "nan"), "budget_share must be from"),
         (("--budget-share", 1, "--set", "training.privacy.enabled=false"), "needs training.priv"),
         (("--budget-share", 1, "--set", "walk.visit_deadline_s=0"), "visit_deadline_s"),
+        (("--budget-share", 1, "--set", "training.privacy.budget_share=0.1"), "instead of"),
+        (("--budget-share", 1, "--set", "training.privacy.run_id=5"), "run_id"),
         (("--budget-share", 1, "--rank", 4), "takes none of --rank"),
     ],
 )

@@ -8,12 +8,14 @@ from unittest.mock import Mock
 
 import pytest
 
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ConfigurationError, PrivacyBudgetError, WorkerError
 from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.protocol.reservations import Cohort
 from parallax_walk.training.contribution import CohortStatus
 from parallax_walk.training.privacy import cohorts
 from parallax_walk.training.privacy.budget import Mechanism, open_budget
+from tests.node import cohort_site
 from tests.node.budget_consortium import STEP, BudgetConsortium
 from tests.node.cohort_site import SETTINGS, Enrolment, Hospital, copy_directory
 from tests.notes.note_files import run_data_command
@@ -60,6 +62,16 @@ def test_patients_join_during_the_first_half_and_wait_afterwards(hospital, site)
     later_names = admit_patients(hospital)
     assert site.release_result() == names
     assert site.release_result() == later_names
+
+
+def test_patients_do_not_join_a_cohort_that_has_spent_its_share_of_the_run(hospital, monkeypatch):
+    monkeypatch.setattr(cohort_site, "SETTINGS", PrivacySettings(budget_share=0.4))
+    names, site = admit_patients(hospital, 4), Enrolment(hospital)
+    assert site.spend_budget() == names
+    names = admit_patients(hospital)
+    assert site.get_cohort_status() == CohortStatus(0, 4, 3, 0, True)
+    names |= admit_patients(hospital, 13)
+    assert site.spend_budget() == names
 
 
 def test_large_import_does_not_wait_for_a_small_cohort(hospital, site):

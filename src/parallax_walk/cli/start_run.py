@@ -38,10 +38,14 @@ def start_run(
 
     authority = options.open_authority(authority_directory)
     current = authority.load_manifest()
+    if any(item.startswith("training.privacy.budget_share") for item in assignments or []):
+        raise ConfigurationError("pass --budget-share instead of training.privacy.budget_share")
     share = f"training.privacy.budget_share={1.0 if budget_share is None else budget_share}"
     assignments = [*(assignments or []), share]
     draft = set_settings(current, assignments)
     check_settings(get_settings(current), get_settings(draft))
+    if draft.training.privacy.run_id != current.training.privacy.run_id:
+        raise ConfigurationError("training.privacy.run_id is drawn at random, and cannot be set")
     if draft.training.privacy.enabled != (budget_share is not None):
         raise ConfigurationError(
             "pass --budget-share, such as 0.5 for half of what each site has left"

@@ -143,7 +143,8 @@ class PrivacyBudget:
                 except PrivacyBudgetError:
                     share = 1.0
                 view = self.cohorts.read_view(cohort := history.cohort)
-                history.merge_cohort(advance_cohort(cohort, view, share, any(costs)))
+                successor = advance_cohort(cohort, view, share, any(costs), settings.budget_share)
+                history.merge_cohort(successor)
             if history.cohort == cohort:
                 return view
 
