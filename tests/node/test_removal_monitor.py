@@ -89,10 +89,10 @@ def test_discarded_result_is_not_proposed_again_after_a_removal(has_removal, sta
     proposer = simulation.hosts[site].engine._proposer
     propose, starts, require = proposer.propose, [], lookahead._weights.require
 
-    def cut_links_and_propose(event, *arguments):
+    def cut_links_and_propose(event, *arguments, **options):
         if starts and not losses and event.child.record.visit:
             simulation.links.set_cut(outbound, True)
-        propose(event, *arguments)
+        propose(event, *arguments, **options)
 
     def require_or_repeat_weights(schedule):
         if len(losses) == 1 and starts_next_visit:
