@@ -7,7 +7,7 @@ from parallax_walk.engine.consensus.backup_tracker import BackupTracker
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.messages import WeightsRequest
 from parallax_walk.status import PauseCause
-from parallax_walk.storage.layout import parse_blob_name
+from parallax_walk.storage.layout import find_snapshot_name, parse_blob_name
 from tests.engine.test_diff_log import (
     Traffic,
     create_simulation,
@@ -150,3 +150,16 @@ def test_records_that_the_coordinator_has_missed_need_no_complete_weights(monkey
     traffic = Traffic(simulation)
     simulation.wait_for_saves(60, timeout_s=3)
     assert not traffic.list_messages(WeightsBackupRequest | WeightsRequest)
+
+
+def test_backups_of_a_site_that_becomes_the_learner_are_replaced():
+    simulation = create_simulation(24, depth=8, link_offsets=(1, 3))
+    learner = simulation.checker.chosen[-1].learner
+    others = simulation.list_others(list_keepers(simulation))
+    named = next(item for item in simulation.checker.chosen if item.learner == learner)
+    later = simulation.checker.chosen[named.slot :]
+    disks = [simulation.machines[site].disk for site in others]
+    assert any(find_snapshot_name(disk.blobs, x.weights_hash) for disk in disks for x in later)
+    saved = wipe_log_sites(simulation)
+    simulation.expect_resumption()
+    assert not list_lost_steps(simulation, saved)

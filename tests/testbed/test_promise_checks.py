@@ -276,7 +276,7 @@ def test_declaration_does_not_overlap_a_restore(tmp_path, is_running, expected_l
         locks.append(cluster.site_locks["s000"].locked())
 
     cluster.run_command, cluster.is_node_running = run_command, lambda site_id: is_running
-    asyncio.run(cluster._declare_budget("s000"))
+    asyncio.run(cluster._declare_budget("s000", may_lack_tables=False))
     assert locks == expected_locks
 
 

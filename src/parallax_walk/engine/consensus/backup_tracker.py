@@ -52,6 +52,8 @@ class BackupTracker:
         # By the hash of their weights, oldest first. A receipt can precede the commit.
         self._receipts: dict[bytes, BackupStored] = {}
         self._last_record = replica.anchor
+        # The step at which a site joined the log, until another has stored weights from then on.
+        self._joined_at_step: int | None = None
         self._weights_requested_at, self._weights_request_count = -math.inf, 0
         replica.add_commit_listener(self._record_commits)
         context.network.subscribe(BackupStored, self._receive_receipt)
@@ -72,6 +74,8 @@ class BackupTracker:
 
     def request_backups(self) -> None:
         """The coordinator calls this in every poll."""
+        if self._joined_at_step is not None and self.can_create_backup():
+            self._request_weights()
         if self.has_backup(self._replica.anchor) or not self.can_create_backup():
             return
         first = next(iter(self._updates.values()), None)
@@ -125,8 +129,15 @@ class BackupTracker:
 
     def _record_commits(self, records: list[Record]) -> None:
         parent, self._last_record = self._last_record, records[-1]
-        if parent.rank[:2] != records[-1].rank[:2]:
-            # A replacement or a recovery can abandon updates, and follow the loss of any disk.
+        last = records[-1]
+        # A site takes its backups into the log. A new acceptor displaces a disk with the weights,
+        # so saves need not wait for the next backup. A new learner may displace none.
+        joined = {*dict(last.child_acceptors), last.learner} - {None, parent.learner}
+        joined.difference_update(dict(parent.child_acceptors))
+        if joined and last.step and has_log(self._context, self._replica.latest.chain):
+            self._joined_at_step, self._weights_request_count = last.step, 0
+        # A replacement or a recovery can abandon updates, and follow the loss of any disk.
+        if parent.rank[:2] != last.rank[:2] or last.learner in joined:
             self._backed_up_step = 0
             self._updates.clear()
             self._receipts.clear()
@@ -152,6 +163,8 @@ class BackupTracker:
             self._receipts[receipt.weights_hash] = receipt
         if len(self._receipts) > 2 * MAX_LAG_COUNT:
             del self._receipts[next(iter(self._receipts))]
+        if receipt.base_hash is None and receipt.step >= (self._joined_at_step or 0):
+            self._joined_at_step = None
         update = self._updates.get(receipt.step)
         record = update.record if update else self._replica.anchor
         is_complete = receipt.base_hash is None and record.weights_hash == receipt.weights_hash
@@ -166,7 +179,8 @@ class BackupTracker:
                 return
             self._backed_up_step = max(self._backed_up_step, update.record.step)
             del self._updates[update.record.step]
-            self._weights_request_count = 0
+            if self._joined_at_step is None:
+                self._weights_request_count = 0
 
     def _has_receipts(self, record: Record) -> bool:
         """Follow the bases of the diffs, since a certificate can overtake the records before it."""
