@@ -94,6 +94,8 @@ def test_proposals_stay_short_and_share_certificates_at_a_high_rate():
 def silence_keepers(simulation, count):
     """Make any learner, and `count` acceptors other than the coordinator, keep no log."""
     traffic, sites = Traffic(simulation), sorted(simulation.list_acceptors())[-count:]
+    # These acceptors send no checkpoints either, so other sites pass.
+    simulation.checker.eligibility.slowness.has_hidden_fault = True
     for site in (*sites, *simulation.list_others(simulation.list_acceptors())):
         simulation.hosts[site].engine.diff_log._is_spare = lambda chain: True
     return traffic

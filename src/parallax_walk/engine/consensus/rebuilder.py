@@ -23,6 +23,7 @@ WINDOW_LENGTH = 32
 # A site that has not delivered a file is not asked for it during this time.
 FAILURE_TIMEOUT_S = 120.0
 MAX_REQUEST_COUNT = 3
+BASE_DELAY_S = 1.0
 
 
 @dataclass(slots=True)
@@ -68,6 +69,13 @@ class Rebuilder:
     @property
     def is_busy(self) -> bool:
         return self._job is not None
+
+    @property
+    def is_base_overdue(self) -> bool:
+        """Whether no byte of the base has come for a while. A site lists a file until it fails."""
+        job, now = self._job, self._context.get_time()
+        progress_at = max(job.progress_at, self._weights.get_progress_time()) if job else now
+        return job is not None and job.entry is None and now - progress_at > BASE_DELAY_S
 
     def list_pinned_hashes(self) -> list[bytes]:
         return self._result_hashes
@@ -145,7 +153,11 @@ class Rebuilder:
         timeout_s = timeouts.MAX_WAIT_TRANSFER_COUNT * weights.get_stall_timeout_s()
         if job.entry is not None:
             self._context.request_poll()
-        elif now - job.progress_at > timeout_s:
+        elif now - job.progress_at > timeout_s or (
+            self.is_base_overdue
+            and now - job.progress_at > 2 * weights.get_stall_timeout_s()
+            and not weights.is_transferring("rebuild")
+        ):
             self._failure_times |= {(site, job.base_hash): now for site in job.base_sites}
             self._job = None
 

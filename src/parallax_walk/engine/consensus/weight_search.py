@@ -60,5 +60,6 @@ class WeightSearch:
         required_hash = self.required_hash
         if required_hash is None or not self.is_missing(required_hash):
             return
-        if not self._rebuilder.start_rebuild(required_hash, self._reports or {}):
+        is_started = self._rebuilder.start_rebuild(required_hash, self._reports or {})
+        if not is_started or self._rebuilder.is_base_overdue:
             self._notices.announce(PauseCause.NO_WEIGHTS)
