@@ -125,4 +125,14 @@ The time from a kill of the holder, the collector of votes or another acceptor u
 | 120 simulated sites, depth 100 | about 30 | 12 | 1.05 s | 2.08 s |
 | 40 simulated sites, 1 Gb/s, depth 39 | not recorded | 38 | 0.81 s | 1.66 s |
 
-Neither 600 sites nor real nodes at the full rate were measured.
+At the full rate, about 15 saves a second, on 120 real nodes at depth 64 with 16 cores that were 89 to 96% busy (`benchmarks.faults.failover --kills-only`, a kill about every 5 s, one run each).
+The figure is the longest time between two saves, which is 1 s without a fault:
+
+| State | Kills | Median | Longest | Over 3 s | Dropped visits |
+|---|---|---|---|---|---|
+| With the backups of diffs | 28 | 1.24 s | 4.40 s | 2 | 0.7% |
+| A new acceptor is the last source of checkpoints | 27 | 1.34 s | 3.32 s | 4 | 0.5% |
+| An earlier second round after an election or a term | 28 | 1.17 s | 4.74 s | 2 | 0.6% |
+
+Other changes came in between, and the runs are too short to show a gain from either rule. An election takes about 0.5 s. Most long gaps have none: the token waits for a cohort whose
+checkpoint was lost, and whose sites then ask one by one and each get their own. 600 sites were not measured.
