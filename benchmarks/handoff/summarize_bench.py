@@ -127,6 +127,7 @@ def summarize_report(report):
     megabytes = (report["bytes_per_update"] or 0) / 1e6
     by_message = format_items(report.get("bytes_per_update_by_message", {}), 1e-6, 6)
     yield f"MB/update {megabytes:.1f}: {by_message}"
+    yield "frames/update: " + format_items(report.get("frames_per_update_by_message", {}), count=5)
     yield "core-s/update: " + format_items(report.get("core_s_per_update_by_process", {}))
     yield format_items({label: report.get(key) for key, label in REPORT_LABELS.items()}, count=99)
     yield f"violations {len(report['violations'])} {' '.join(report['violations'])[:200]}"
