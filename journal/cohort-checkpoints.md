@@ -1,5 +1,7 @@
 # One checkpoint for each cohort
 
+Later entries add [rounding](rounded-checkpoints.md), [shorter trees](bulk-trees.md) and the work on [small depths](small-depths.md).
+
 ## Problem
 
 In 0.5.0 every site that trained ahead of the token also followed every diff, from before its visit

@@ -56,3 +56,36 @@ Measured on one core with Gaussian weights, median of three:
 
 A base of up to 16 MiB now stays plain. A larger one would take 13 MB as a snapshot, at every site, for a quarter of a download. It is kept only where versions are at least eight rounds apart.
 
+## Results
+
+**Rounding alone,** simulated on 600 sites at `9d03b704`, at depth 128 with 0.5 s visits. Two windows of 10 s, without a version:
+
+| | Updates a second | MB an update | Of that, checkpoints |
+|---|---|---|---|
+| Exact | 64.8, 70.0 | 6.1, 6.7 | 3.7, 4.2 |
+| Rounded | 78.4, 92.9 | 4.3, 4.3 | 1.7, 1.8 |
+
+**Measured** on 300 nodes and 16 cores at depth 64, for 70 s without a version, one run each on a shared host. The second has rounding, the plain base, checkpoints
+[before the commit](small-depths.md), the lead for slow links and the [shorter tree](bulk-trees.md) for diffs:
+
+| | Updates a second, from 30 s | MB an update | Checkpoints | Diffs | Nodes' core-seconds |
+|---|---|---|---|---|---|
+| Before | 12.7 | 11.1 | 6.9 | 3.5 | 0.82 |
+| After | 14.6 | 7.6 | 3.4 | 3.5 | 0.70 |
+
+The diffs' tree showed no gain there, where the model predicts 7%. The choice of the learner and the checkpoints' tree came later.
+
+**The 84 MB adapter,** simulated at `d92c1f34`'s rules with `fleet-large-adapter.json 320:10:60:30 --windows 4`. These 120 s include one version:
+**15.6 MB an update** against 37 before, at 23.6 updates a second and 259 sites computing. No visit was dropped. Checkpoints take 7.2 MB, diffs about 4.5 and the version 3.
+
+| First three windows | Checkpoints, MB an update | Updates a second |
+|---|---|---|
+| Sites keep a base of 13 MB | 5.6, 5.4, 7.2 | 26.3, 22.9, 25.2 |
+| **The version is the base** | 5.8, 7.0, 8.6 | 26.5, 24.8, 21.4 |
+
+The 84 MB adapter was not measured on real nodes for this entry, and neither was a node's memory.
+
+## Not built
+
+- **A residue code,** which sends each weight modulo a small number, so that any recent base decodes it and acceptors keep none. It needs 3.7 bits where the delta has 2.5 (calculated).
+- **Two stages,** a coarse checkpoint for a large cohort and a fresh delta for a small one. Sums grow so slowly that both together are as large as one stage (calculated).
