@@ -49,7 +49,7 @@ Simulated on 600 sites at `9d03b704`, which also has the longer runs and finer l
 | 24, 120 s with a version | 22.5, 24.6 | 13.5, 11.6 | 17.7, 8.0 |
 | 8, 100 s without one | 11.2, 18.9 | not run | 7.1, 13.3 |
 
-**The regression is halved at depth 24, and remains at depth 8.** On 300 real nodes, `auto` saved 4, 9, 11, 13, 14 and 16 updates a second in its first six periods of 20 s, at 9.0 MB an update.
+**The regression is about halved at depth 24, and remains at depth 8.** On 300 real nodes, `auto` saved 4, 9, 11, 13, 14 and 16 updates a second in its first six periods of 20 s, at 9.0 MB an update.
 
 At depth 8 the mean turnaround is about 1.15 s: 0.61 of visit, 0.2 until the receipts, and 0.3 from the ancestor to the start. That allows 7.8 a second.
 0.5.0 neither waited for receipts nor for a late site, which yielded to the next one. What is left to try:
@@ -59,7 +59,7 @@ At depth 8 the mean turnaround is about 1.15 s: 0.61 of visit, 0.2 until the rec
 
 ## What did not help
 
-| | Simulated, 600 sites, depth 24 | 300 real nodes, `auto`, 30 to 80 s |
+| | Simulated, 600 sites, depth 24 | 300 real nodes, `auto`, 40 to 80 s |
 |---|---|---|
 | Cohorts of 8 from depth 24 | 17.7 a second, 8.0 MB | 11 and 13 a second in the last two periods |
 | Cohorts of 4 up to depth 31 | 17.9, 8.8 (an earlier commit) | 11 and 12; 10.1 MB |

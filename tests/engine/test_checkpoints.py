@@ -11,6 +11,7 @@ from parallax_walk.engine.checkpoints import cohorts, distributor
 from parallax_walk.engine.checkpoints.cohorts import group_by_base
 from parallax_walk.engine.checkpoints.delivery import Delivery
 from parallax_walk.engine.checkpoints.messages import CheckpointRequest, DeltaChunk, Timing
+from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.visits.schedule import Schedule as TurnSchedule
 from parallax_walk.testbed.scenario import create_scenario
 from parallax_walk.testbed.simulator.schedule import Schedule
@@ -324,3 +325,33 @@ def test_overdue_retries_of_a_cohort_share_one_checkpoint(monkeypatch, no_tail):
         simulation.loop.run_for(0.03)
     simulation.loop.run_for(0.2)
     assert [count for count in counts if count] == [4]
+
+
+def test_acceptor_leaves_a_checkpoint_that_an_election_discards(monkeypatch, no_tail):
+    simulation = RecordedSimulation(monkeypatch, 6, create_scenario(16, train_ms=800))
+    simulation.run_updates(16)
+    site, links = simulation.list_acceptors()[-1], simulation.links
+    engine = simulation.hosts[site].engine
+    # The acceptor is cut off when it gets the token, so only its own log has its update.
+    engine.context.network.subscribe(Propose, lambda *_: cut_off_holder())
+    directions = []
+
+    def cut_off_holder():
+        is_holder = engine.replica.latest.chain.tail.next_holder.site == site
+        if is_holder and engine._lookahead.has_result and not directions:
+            directions.extend(x for end in links.list_crossing([site]) for x in (end, end.peer))
+            links.set_cut(directions, True)
+
+    logged = engine._distributor._logged
+    assert simulation.loop.run_until(lambda: directions and logged.find_head().author == site, 30)
+    discarded = logged.find_head()
+    assert simulation.loop.run_until(lambda: logged.require(discarded), 5)
+    assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].epoch, 30)
+    links.set_cut(directions, False)
+    assert simulation.loop.run_until(lambda: engine.replica.anchor.epoch, 30)
+    assert discarded not in simulation.checker.chosen
+    # The discarded record is later than this one, and must not stand in for it.
+    earlier = simulation.checker.chosen[discarded.slot - 1]
+    assert simulation.loop.run_until(lambda: logged.require(earlier), 10)
+    assert logged.require(earlier).record.hash != discarded.hash
+    simulation.run_updates(16)
