@@ -80,6 +80,9 @@ It costs two long hops each time, and the bound on the wait counts one turn a ro
 A hop whose result is ready takes about 30 ms in the mean on a saturated host, and under 20 at the median, against an aim of 15. The links take 8.6 ms and the holder about 3.5, tracer included.
 The other 18 are waits for a CPU. So about 13 ms are expected on separate machines, which was not measured. The holder's time is spread over a dozen steps of 0.1 to 0.6 ms that run once a round, on cold caches.
 
+Small depths are still slower than in release 0.5.0. At depth 24, 600 simulated sites saved 15.8 updates a second in their first round and 17.9 in their second (`f666545c`, 30 s each, no version), against 22.5 over 120 s.
+The token's path was 14 ms of a 55 ms slot there. The rest is the wait for results, whose weights arrive 0.24 to 0.93 s after their record. Saves also paused for 3.2 s about a minute into the walk, probably at the change of term.
+
 ## Depth 0
 
 On 600 nodes, `460da1db` had 87.8 to 88.8% of the ceiling over 160 s, and 89.4 to 90.6% in the second half. Release 0.5.0 had 90.5 to 91.0% over 100 s. None of the changes above was in that commit.
