@@ -62,3 +62,12 @@ The expected failure asks for 20 s, which 0.5.0 reached without witness rounds. 
 ## Links too slow for the token itself
 
 At 3 kB/s, the token's own two hops took as long as the rest of a round, and nothing timed them. A site with a measured rate now charges itself that time, like a suspension.
+
+## Hints in an overload
+
+A measured rate, a congested link, a suspension, a slow disk and a backlog of diffs are all advertised, and each advertisement costs every one of 600 sites several frames and new paths.
+When all processes lack CPU time, all have something to report. Two rules bound that:
+
+- A site whose own callbacks run 20 ms late measures no link.
+- Above 50 members, the sites share a token bucket for new hints: eight at once, and then one every 6 s at 600. Each site counts the hints that it sees. It first waits for up to 3 s, with short
+  waits exponentially rare, so that the first few reports stop the others. A hint is withdrawn without a wait. The price is that a gray link among 600 sites is avoided about 2.5 s later.

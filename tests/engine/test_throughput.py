@@ -13,15 +13,14 @@ FRAME_SIZE, EXPECTED_S = 60_000, 0.005
 
 class MeasuredLink:
     def __init__(self):
-        self.loop, self.reports, self.sent_at = EventLoop(), [], 1000.0
+        self.loop, self.sent_at, self.lateness_s = EventLoop(), 1000.0, 0.0
         self.monitor = ThroughputMonitor(self)
-        self.monitor.report_change = self.reports.append
 
     def get_time(self):
         return self.loop.now
 
     def call_later(self, delay_s, callback):
-        self.loop.call_later(delay_s, None, callback)
+        self.loop.call_later(delay_s + self.lateness_s, None, callback)
 
     def receive_frames(self, gaps_s, clock_rate=0.0):
         """With a `clock_rate` of 0, the sender has queued all frames at once."""
@@ -34,13 +33,13 @@ class MeasuredLink:
 def test_queued_frames_show_the_rate_of_a_slow_link_until_it_expires():
     link = MeasuredLink()
     link.receive_frames([0.25] * 6)
-    assert link.reports == [((1, pytest.approx(FRAME_SIZE / 0.25)),)]
+    assert link.monitor.slow_links == ((1, pytest.approx(FRAME_SIZE / 0.25)),)
     link.loop.run_for(LIFETIME_S + 1)
-    assert link.reports[1:] == [()]
+    assert link.monitor.slow_links == ()
     link.receive_frames([0.25] * 6, clock_rate=1)
     link.receive_frames([0.25] * 3)
     link.loop.run_for(LIFETIME_S + 1)
-    assert len(link.reports) == 3
+    assert link.monitor.slow_links
 
 
 @pytest.mark.parametrize(
@@ -54,7 +53,14 @@ def test_queued_frames_show_the_rate_of_a_slow_link_until_it_expires():
 def test_other_delays_are_no_slow_link(gaps_s, clock_rate):
     link = MeasuredLink()
     link.receive_frames(gaps_s, clock_rate)
-    assert link.reports == []
+    assert link.monitor.slow_links == ()
+
+
+def test_process_that_lacks_cpu_time_measures_nothing():
+    link = MeasuredLink()
+    link.lateness_s = 0.05
+    link.receive_frames([0.25] * 20)
+    assert link.monitor.slow_links == ()
 
 
 def test_two_slow_links_limit_all_links_of_their_site():

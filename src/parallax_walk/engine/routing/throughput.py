@@ -5,7 +5,6 @@ message of its own. See journal/gray-links.md.
 """
 
 import math
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from parallax_walk.engine.host import Clock
@@ -48,7 +47,8 @@ class ThroughputMonitor:
         self._links: dict[int, _Link] = {}
         self._rates: dict[int, float] = {}
         self._measured_at = -math.inf
-        self.report_change: Callable[[SlowLinks], None] = lambda links: None
+        self._stalled_at = -math.inf
+        self.slow_links: SlowLinks = ()
 
     def has_new_single_link(self) -> bool:
         """Return whether one link, which paths avoid from now on, explains a recent delay."""
@@ -74,8 +74,16 @@ class ThroughputMonitor:
             return
         link.late_count, link.late_size = link.late_count + 1, link.late_size + size
         link.late_s, link.late_at = link.late_s + gap_s, now
+        self._clock.call_later(0, lambda: self._check_stall(now))
+        if now - self._stalled_at < RUN_TIMEOUT_S:
+            return
         if any(link.late_count >= count and link.late_s >= s for count, s in MIN_EVIDENCE):
             self._record_rate(neighbor, link, link.late_size / link.late_s)
+
+    def _check_stall(self, scheduled_at: float) -> None:
+        """A process that is short of CPU time reads every link slowly."""
+        if (now := self._clock.get_time()) - scheduled_at > SCHEDULING_DELAY_S:
+            self._stalled_at = now
 
     def _record_rate(self, neighbor: int, link: _Link, bytes_per_s: float) -> None:
         now = self._clock.get_time()
@@ -86,7 +94,7 @@ class ThroughputMonitor:
             )
             self._clock.call_later(link.lifetime_s, lambda: self._expire_rate(neighbor, link))
             self._rates[neighbor], self._measured_at = bytes_per_s, now
-            self.report_change(tuple(sorted(self._rates.items())))
+            self.slow_links = tuple(sorted(self._rates.items()))
         link.expires_at = now + link.lifetime_s
 
     def _expire_rate(self, neighbor: int, link: _Link) -> None:
@@ -94,4 +102,4 @@ class ThroughputMonitor:
             self._clock.call_later(remaining_s, lambda: self._expire_rate(neighbor, link))
         else:
             del self._rates[neighbor]
-            self.report_change(tuple(sorted(self._rates.items())))
+            self.slow_links = tuple(sorted(self._rates.items()))
