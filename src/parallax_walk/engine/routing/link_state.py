@@ -6,6 +6,7 @@ import msgspec
 
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Advertisements
+from parallax_walk.engine.routing.hint_limiter import HintLimiter
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.overlay.topology import Advertisement, rank_advertisement
 from parallax_walk.protocol.records import Rank
@@ -39,11 +40,16 @@ class LinkState:
         self._is_batch_open = False
         self._changed_at = context.get_time()
         self._differing_since: dict[int, float] = {}
-        context.network.throughput.report_change = lambda links: self.advertise(slow_links=links)
+        self._limiter = HintLimiter(context)
         context.network.subscribe(Advertisements, self._receive_advertisements)
 
     def advertise(self, **fields: Any) -> None:
         """Update this site's advertisement, and flood it if it changed."""
+        fields["slow_links"] = self._context.network.throughput.slow_links
+        if all(getattr(self._own, name) == value for name, value in fields.items()):
+            self._limiter.withdraw_hints(fields.keys())
+            return
+        fields = self._limiter.limit_fields(self._own, fields)
         if any(getattr(self._own, name) != value for name, value in fields.items()):
             self._replace_own(self._own.sequence + 1, **fields)
 
@@ -62,7 +68,8 @@ class LinkState:
             self.send_database(neighbor)
 
     def _replace_own(self, sequence: int, **fields: Any) -> None:
-        self._own = msgspec.structs.replace(self._own, sequence=sequence, **fields)
+        old, self._own = self._own, msgspec.structs.replace(self._own, sequence=sequence, **fields)
+        self._limiter.record_change(old, self._own)
         self._topology.merge(self._own)
         self._unsent[self._own.site] = self._own.site
         self._record_change()
@@ -70,7 +77,7 @@ class LinkState:
     def _receive_advertisements(self, origin: int, message: Advertisements) -> None:
         is_changed = False
         for advertisement in message.advertisements:
-            site = advertisement.site
+            site, old = advertisement.site, self._topology.advertisements.get(advertisement.site)
             if not 0 <= advertisement.sequence < MAX_SEQUENCE:
                 continue
             if site == self._own.site:
@@ -79,6 +86,7 @@ class LinkState:
                 if advertisement.sequence >= self._own.sequence and is_other:
                     self._replace_own(advertisement.sequence + 1)
             elif 0 <= site < MAX_SITE_COUNT and self._topology.merge(advertisement):
+                self._limiter.record_change(old, advertisement)
                 self._unsent[site] = origin
                 is_changed = True
         if is_changed:
