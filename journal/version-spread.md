@@ -36,3 +36,16 @@ every weight, by 4.5 bits, so 600 sites need 1.3 GB of it.
   about 10 core-seconds in all, and after staggering they arrive too far apart to merge.
 - **A better path for the diff.** The search adds up the transfer times of a path, although relays overlap them.
   On 239 real handoffs its paths took 47.1 ms, and the best ones 46.4 ms.
+
+## Under lookahead, on a host that is nearly full
+
+With `auto` on 600 real nodes, the walk used 23 of 32 cores when the first version was staged. In two of three runs it then stopped for good, with 135 to 253 fetch
+timeouts. A version costs about 450 core-seconds, which the window of 22 s made 18 cores. Reading the code found three ways in which the spread adds to an overload:
+
+| Amplifier | Change |
+|---|---|
+| A fetch timed out after 3.8 s and its late reply was discarded. The retry could cost the next source two loads and an encoding | The timeout grows by 0.03 s for each site above 50, up to 15 s more. A retry asks for the snapshot, which is only read |
+| A site whose neighbors lacked the version counted as busy, and polled ten times a second | It is idle until a neighbor lists the version |
+| All conversions and evaluations fell into about 25 s | The window is 44 s at 600 sites, and at most two fifths of the interval. A site keeps the version's diff for 50 s instead of 20 |
+
+A version is published about 22 s later at that size. These changes were tested in the simulator only, and their gains alone were not measured.

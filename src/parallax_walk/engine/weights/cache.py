@@ -12,8 +12,8 @@ from parallax_walk.errors import CorruptDataError
 MEMORY_BUDGET_BYTES, ACCEPTOR_MEMORY_BUDGET_BYTES = 16 << 20, 64 << 20
 MIN_ENTRY_COUNT, MAX_ENTRY_COUNT = 3, 24
 IDLE_TIMEOUT_S = 5.0
-# Neighbors ask for a version at different times.
-VERSION_DIFF_TIMEOUT_S = 20.0
+# Neighbors ask for a version within its stagger. A later request costs two loads and an encoding.
+VERSION_DIFF_TIMEOUT_S = 50.0
 
 
 @dataclass(slots=True)

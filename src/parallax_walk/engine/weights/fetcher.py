@@ -20,6 +20,9 @@ from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 
 STALL_TIMEOUT_S = 2.0
 RETRY_INTERVAL_S = 0.25
+# All sites fetch a version at about the same time, so in a large network a slow reply more likely
+# means an overload, to which a second request adds. Each site beyond the count adds to the timeout.
+VERSION_TIMEOUT_PER_SITE_S, SMALL_SITE_COUNT, MAX_VERSION_TIMEOUT_S = 0.03, 50, 15.0
 MAX_BASE_COUNT, MAX_VERSION_BASE_COUNT = 2, 3
 MAX_TRACKED_REQUEST_COUNT = 256
 # A lower limit on the speed of encoding, used in timeouts.
@@ -61,6 +64,8 @@ class Fetch:
     disk_hash: bytes | None = None
     # A reply did not verify. The source's file may be damaged, or its base on this disk.
     is_after_damage: bool = False
+    # No neighbor has this version yet. The news that one has requests a poll.
+    awaits_source: bool = False
 
 
 class Fetcher:
@@ -83,7 +88,7 @@ class Fetcher:
 
     @property
     def is_busy(self) -> bool:
-        return bool(self._fetches)
+        return not all(fetch.awaits_source for fetch in self._fetches.values())
 
     def get_stall_timeout_s(self, source: int | None = None) -> float:
         """Return how long a transfer of complete weights may wait for its first byte."""
@@ -116,6 +121,7 @@ class Fetcher:
         fetch.required_at, fetch.disk_hash = now, weights_hash if is_for_disk else None
         if fetch.is_busy or now < fetch.retry_at or self._is_request_alive(fetch, lineage):
             return None
+        fetch.awaits_source = False
         stored_hash = next((item for item in lineage if item in self._files), None)
         is_genesis = lineage[-1] == self._context.manifest.genesis.weights_hash
         if stored_hash is not None:
@@ -177,6 +183,9 @@ class Fetcher:
                 fetch.request = None
                 return False
             timeout_s = self.get_stall_timeout_s(request.source)
+            if request.priority >= PUBLICATION_PRIORITY:
+                count = max(0, len(self._context.manifest.sites) - SMALL_SITE_COUNT)
+                timeout_s += min(count * VERSION_TIMEOUT_PER_SITE_S, MAX_VERSION_TIMEOUT_S)
             # The token does not wait out the backoff of a request for a discarded update.
             if request.weights_hashes[0] in lineage or request.priority >= PUBLICATION_PRIORITY:
                 timeout_s *= 1.5 ** min(fetch.timeout_count, 5)
@@ -203,8 +212,10 @@ class Fetcher:
             if sources:
                 break
         else:
-            fetch.failed_sources.clear()
-            fetch.retry_at = context.get_time() + RETRY_INTERVAL_S
+            fetch.awaits_source = priority >= PUBLICATION_PRIORITY and not fetch.failed_sources
+            if not fetch.awaits_source:
+                fetch.failed_sources.clear()
+                fetch.retry_at = context.get_time() + RETRY_INTERVAL_S
             return
         source = min(sources, key=lambda site: context.network.get_cost_s(site, size))
         # All sites ask for a version with the same base, so that one encoding serves them all.
@@ -212,7 +223,9 @@ class Fetcher:
         bases: dict[bytes, Weights | None] = {
             base.weights_hash: base for base in self._cache.list_newest(base_count)
         }
-        for version_hash in () if fetch.is_after_damage else self._version_hashes:
+        # A source sends a version's snapshot without computing, even when it is overloaded.
+        is_overloaded = fetch.timeout_count and priority >= PUBLICATION_PRIORITY
+        for version_hash in () if fetch.is_after_damage or is_overloaded else self._version_hashes:
             if self._files.has_snapshot(version_hash):
                 bases.setdefault(version_hash, None)
         request_id = context.create_id()
