@@ -45,6 +45,10 @@ class UntrainableNotesError(ConfigurationError):
     """Most of a site's notes give no row, so its visits fail until the notes or settings change."""
 
 
+class NonFiniteGradientError(WorkerError):
+    """A step has diverged, or the machine is faulty."""
+
+
 class MachineFaultError(WorkerError):
     """A computation gave a result that no healthy machine can give."""
 

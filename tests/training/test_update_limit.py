@@ -6,13 +6,14 @@ import random
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
 from parallax_walk.adapter.update import Update, apply_update
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import MachineFaultError
+from parallax_walk.errors import MachineFaultError, NonFiniteGradientError
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.padding import PassTimer
 from parallax_walk.training.plain_trainer import PlainTrainer
@@ -114,3 +115,20 @@ def test_site_that_loses_its_gradients_fails_before_it_reads_or_pays(tmp_path, m
     with pytest.raises(MachineFaultError, match="public text"):
         run_visit(trainer)
     assert budget.read_status(SETTINGS.privacy) == status
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_plain_visit_tells_a_faulty_machine_from_diverged_weights(is_faulty):
+    model, settings = load_model(MODEL), TrainingSettings(batch_size=2, sequence_length=8)
+    weights = create_initial_weights(MODEL, settings)
+    if not is_faulty:
+        weights, settings = Weights(weights.values + 1, 1e30), replace(settings, learning_rate=1e30)
+    notes = open_notes(NotesConfig(synthetic=SyntheticNotesConfig(0, note_count=2000)))
+    request = VisitRequest(weights.values, weights.grid_step, settings, 0, 0, math.inf)
+    expected = MachineFaultError if is_faulty else NonFiniteGradientError
+    factor = math.nan if is_faulty else 1
+    with (
+        model.factors[0].register_hook(lambda gradient: gradient * factor),
+        pytest.raises(expected),
+    ):
+        PlainTrainer(model, notes).run_visit(request, PassTimer())

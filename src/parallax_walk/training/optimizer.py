@@ -7,7 +7,7 @@ over the visit, so every weight moves by about the learning rate. See journal/op
 
 import torch
 
-from parallax_walk.errors import WorkerError
+from parallax_walk.errors import NonFiniteGradientError
 from parallax_walk.model.adapter_model import AdapterModel
 
 # Added to each eigenvalue, relative to their mean, so that rounding noise is not amplified.
@@ -40,7 +40,7 @@ class GramOptimizer:
             rows = gradient.T if axis else gradient
             self._gram_sums[index].addmm_(rows, rows.T, alpha=1 / self._widths[index])
         if not torch.isfinite(self._gram_sums).all():
-            raise WorkerError(f"the gradient of step {self._step_count} is not finite")
+            raise NonFiniteGradientError(f"the gradient of step {self._step_count} is not finite")
         roots = _compute_inverse_roots(self._gram_sums / self._step_count)
         column_sums = self._column_sums.split(self._widths)
         for index, gradient, axis in gradients:

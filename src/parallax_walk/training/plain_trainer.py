@@ -5,6 +5,7 @@ import time
 from msgspec.structs import replace
 
 from parallax_walk.config.model import TrainingSettings
+from parallax_walk.errors import NonFiniteGradientError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import Visit
@@ -16,6 +17,7 @@ from parallax_walk.training.batches import (
 )
 from parallax_walk.training.contribution import describe_plain_visit
 from parallax_walk.training.padding import PassTimer
+from parallax_walk.training.probes import check_plain_gradient
 from parallax_walk.training.trainer import TooFewNotesError, VisitRequest, VisitResult
 from parallax_walk.training.visit import VisitState, compute_mean_loss, warm_up_training
 
@@ -71,8 +73,12 @@ class PlainTrainer:
             else:
                 position = request.data_position + index
                 batches = create_step_batches(self._model, self._notes, settings, position)
-            with timer.measure_pass():
-                state.run_step(batches)
+            try:
+                with timer.measure_pass():
+                    state.run_step(batches)
+            except NonFiniteGradientError:
+                check_plain_gradient(self._model)
+                raise
             for batch in batches:
                 is_left_out += (batch.labels == IGNORED_LABEL).all(1).tolist()
             timer.finish_step()

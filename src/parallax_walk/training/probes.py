@@ -12,6 +12,7 @@ import torch
 
 from parallax_walk.adapter.weights import draw_uniform
 from parallax_walk.config.model import ModelProbes, ProbeValues
+from parallax_walk.errors import MachineFaultError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.probes import (
     compute_served_logprobs,
@@ -49,6 +50,14 @@ def verify_training(model: AdapterModel) -> None:
     with load_probe_adapter(model):
         verify_values(model, probes, compute_training_logprobs(model), probes.logprobs)
         verify_values(model, probes, compute_training_gradients(model), probes.gradient)
+
+
+def check_plain_gradient(model: AdapterModel) -> None:
+    """Raise MachineFaultError unless the public texts have a finite gradient, as at the start."""
+    with load_probe_adapter(model):
+        gradient = _compute_plain_gradient(model, [_stack_rows(model, _create_rows(model))])
+    if not gradient.isfinite().all():
+        raise MachineFaultError("the gradient of a public text is not finite")
 
 
 def verify_inference(model: AdapterModel) -> None:

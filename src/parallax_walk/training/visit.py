@@ -11,7 +11,7 @@ from parallax_walk.adapter.grid import select_update_grid
 from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import IntegerArray, change_grid
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.errors import WorkerError
+from parallax_walk.errors import NonFiniteGradientError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch
 from parallax_walk.training.memory import MemoryFit
@@ -108,7 +108,7 @@ class VisitState:
     def run_step(self, batches: Sequence[Batch]) -> None:
         loss = compute_gradients(self._model, batches)
         if not math.isfinite(loss):
-            raise WorkerError(f"the loss of step {self.step_count + 1} is {loss}")
+            raise NonFiniteGradientError(f"the loss of step {self.step_count + 1} is {loss}")
         # A step has no token if none of its examples can be trained.
         if any(batch.token_count for batch in batches):
             self._losses.append(loss)
