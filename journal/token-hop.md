@@ -96,3 +96,9 @@ Single runs on 300 nodes, of 45 s, gave 85.6% at `f43ddc6f` and 87.8% in 0.5.0. 
 
 That site forecast its step at the higher Rényi orders from the survey, whose sample rate differs. It reserved 4.71 at order 5 and spent 6.39, so it held the token for a batch and a witness round.
 Such a site now reserves no higher order, like one without any charge. The fix has a unit test. It was not timed on real nodes, and how many sites met this case among 600 is not known.
+
+## Passes under a general overload
+
+A site whose links were measured as slow passed at once, outside the limit on passes. If an overload makes most links seem slow, each pass starts another visit, which adds to the overload.
+In a simulation of 16 sites at depth 3, all five times slower and all marked so, there were 71 passes in 10 s. Slow links now count against their sites only while at most four, or a tenth, have them, which gave at most 12.
+This was found by reading the code after the walk had stalled on 600 nodes during a version's spread. It was not the cause: a repetition had one pass and no election in the 40 s in which links timed out.

@@ -123,9 +123,12 @@ class Lookahead:
         return self._context.manifest.training.get_lookahead_depth(tail.update_count) > 0
 
     def _prepare_turn(self, schedule: Schedule) -> None:
-        """Draw the tours and find the path for the handoff, so that the token waits for neither."""
+        """Draw the tours and find the path for the handoff, so that the token waits for neither.
+
+        A change of the links does not repeat this, because an overload causes many of those.
+        """
         context = self._context
-        key = schedule.walk.tours, context.topology.get_view().edges, self._started_at_step
+        key = schedule.walk.tours, self._started_at_step
         if key != self._prepared_key and (distance := schedule.get_distance(context.site)):
             self._prepared_key = key
             for successor in schedule.list_upcoming(distance + ROUTE_LENGTH + 1)[distance + 1 :][

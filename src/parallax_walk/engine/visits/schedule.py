@@ -21,6 +21,8 @@ from parallax_walk.walk.view import NetworkView
 MAX_INITIAL_DEPTH = 64
 # The estimate of a typical visit has forgotten a slow first one after this many updates.
 MIN_TIMED_VISIT_COUNT = 16
+# Slow links count against their sites while at most this many, or this share, have them.
+MIN_SLOW_SITE_LIMIT, SLOW_SITE_LIMIT_SHARE = 4, 0.1
 
 
 class Schedule:
@@ -88,7 +90,14 @@ class Schedule:
         )
 
     def has_slow_links(self, site: int) -> bool:
-        return self._context.topology.get_measured_rate(site) < math.inf
+        """Return whether `site` is one of a few such sites, which pass at once and are charged.
+
+        Many point to a general overload, in which each pass would start one more visit.
+        """
+        get_rate, sites = self._context.topology.get_measured_rate, self._topology_view.reachable
+        return get_rate(site) < math.inf and sum(get_rate(x) < math.inf for x in sites) <= max(
+            MIN_SLOW_SITE_LIMIT, SLOW_SITE_LIMIT_SHARE * len(sites)
+        )
 
     def list_upcoming(self, count: int) -> list[int]:
         """Return up to `count` sites by distance. Without lookahead, only the route is known."""
