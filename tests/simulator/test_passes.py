@@ -8,6 +8,7 @@ import pytest
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.visits import schedule
+from parallax_walk.overlay.topology import Topology
 from parallax_walk.protocol.records import Kind
 from parallax_walk.testbed.simulator.schedule import SimulatedFault
 from tests.simulator.scripted import ScriptedSimulation
@@ -114,6 +115,15 @@ def test_slowdown_of_all_sites_does_not_multiply_the_running_visits(slowdown):
     assert len(list_authors(records, Kind.PASS)) <= 3 * (depth + 1)
     assert fmean(get_age(record) for record in records if record.visit) <= 3 * depth
     assert simulation.event_counts["early_visit_dropped"] == 0
+
+
+def test_overload_that_makes_all_links_seem_slow_does_not_multiply_the_visits(monkeypatch):
+    simulation, depth = create_simulation(16, 3), 3
+    simulation.wait_for_saves(20)
+    monkeypatch.setattr(Topology, "get_measured_rate", lambda topology, site: 1e6)
+    simulation.get_visit_s = lambda site: 5 * VISIT_S
+    records = collect_records(simulation, 25 * VISIT_S)
+    assert len(list_authors(records, Kind.PASS)) <= 3 * (depth + 1)
 
 
 def test_relay_with_undeclared_slow_links_leaves_the_others_their_rate():
