@@ -5,7 +5,7 @@ import pytest
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.consensus.backup_tracker import BackupTracker
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
-from parallax_walk.engine.messages import WeightsRequest
+from parallax_walk.engine.messages import LedgerRequest, WeightsRequest
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import find_snapshot_name, parse_blob_name
 from tests.engine.test_diff_log import (
@@ -163,3 +163,18 @@ def test_backups_of_a_site_that_becomes_the_learner_are_replaced():
     saved = wipe_log_sites(simulation)
     simulation.expect_resumption()
     assert not list_lost_steps(simulation, saved)
+
+
+def test_ledger_rows_of_saves_among_log_sites_survive_their_disks():
+    simulation = create_simulation(24, depth=8, link_offsets=(1, 3))
+    keepers, saved = set(list_keepers(simulation)), simulation.checker.saved
+    traffic, first_slot = Traffic(simulation), len(simulation.checker.chosen)
+    traffic.is_lost = lambda site, neighbor, message: isinstance(message, LedgerRequest)
+    simulation.wait_for_saves(40)
+    records = [x for x in saved.values() if x.slot > first_slot]
+    assert any({x.author, x.next_holder.site} <= keepers for x in records)
+    wipe_log_sites(simulation)
+    simulation.expect_resumption()
+    simulation.loop.run_for(1)
+    slots = {slot for machine in simulation.machines for slot in machine.disk.rows}
+    assert {x.slot for x in records if {x.author, x.next_holder.site} <= keepers} <= slots

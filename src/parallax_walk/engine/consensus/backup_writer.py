@@ -5,6 +5,7 @@ See journal/diff-backups.md.
 """
 
 import math
+from collections import deque
 
 from parallax_walk.engine.consensus.coordinator import Coordinator
 from parallax_walk.engine.consensus.replica import Replica
@@ -16,9 +17,10 @@ from parallax_walk.engine.log.weight_target import WeightTarget
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, LEDGER_PRIORITY
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.forks import is_on_line
 from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
 from parallax_walk.protocol.inventory import create_label
-from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.saves import get_diff_hash
 
 # A diff that is not stored within this time is left to another site.
@@ -47,6 +49,9 @@ class BackupWriter:
         self._deadlines: dict[Record, float] = {}
         self._authored, self._saves = replica.state.authored, replica.state.pending_saves
         self._requested_until = self._compacted_at = -math.inf
+        # The records of requests. Their rows may otherwise be only at log sites for some seconds.
+        self._requested_records: deque[Record] = deque(maxlen=MAX_UNCOMMITTED_COUNT)
+        replica.add_witness_listener(self._store_rows)
         context.network.subscribe(DiffBackupRequest, self._receive_diff_request)
         context.network.subscribe(WeightsBackupRequest, self._receive_weights_request)
 
@@ -129,6 +134,14 @@ class BackupWriter:
             self._weights.files.save(entry, as_snapshot=True)
         return None
 
+    def _store_rows(self, witnessed: list[Record]) -> None:
+        """A record enters the ledger only once it is shown to be final."""
+        records, newest = list(self._requested_records), witnessed[-1]
+        self._requested_records.clear()
+        self._requested_records.extend(item for item in records if item.slot > newest.slot)
+        final = (x for x in records if x.slot < newest.slot and is_on_line(x, newest))
+        self._replica.writer.add_rows(LedgerRow(record, None) for record in final)
+
     def _send_receipt(self, record: Record) -> None:
         if (site := self._coordinator.find_coordinator()) is not None:
             base_hash = self._weights.get_file_bases()[record.weights_hash]
@@ -139,6 +152,9 @@ class BackupWriter:
         parent, record = request.parent, request.record
         if record.parent_hash == parent.hash and self._add_record(record):
             self._log.observe_records([parent, record])
+            # The row at the end of a term needs its certificate.
+            if not record.closes_term:
+                self._requested_records.append(record)
             self._replica.add_label(create_label(record, record))
             self._context.request_poll()
 
