@@ -19,6 +19,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Changing a consortium with signed manifests](signed-manifests.md)
 - [Manifests of two histories](manifest-lineage.md)
 - [Witness rounds, and replacing a committee with 60% of the members](witness-rounds.md)
+- [Backups of diffs outside the log](diff-backups.md)
 
 ## The walk and its speed
 
@@ -37,6 +38,10 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [A log of diffs at the acceptors](diff-log.md)
 - [One checkpoint for each cohort](cohort-checkpoints.md)
 - [CPU time outside the data plane](cost-per-update.md)
+- [The token's hop](token-hop.md)
+- [Small depths with short visits](small-depths.md)
+- [Rounded checkpoints](rounded-checkpoints.md)
+- [Core-seconds per update: trainers, idle nodes and proxies](trainer-and-node-cost.md)
 
 ## Weights and links
 
@@ -48,6 +53,8 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Link scheduling: pace in the process, and fragment](link-scheduling.md)
 - [TCP slow start on idle links](idle-links.md)
 - [A start of all sites on a saturated machine](handshake-overload.md)
+- [The trees of staged diffs and checkpoints](bulk-trees.md)
+- [Gray links, sites and disks under lookahead](gray-links.md)
 
 ## Privacy
 
@@ -64,6 +71,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [More signal from the same epsilon](signal-per-epsilon.md)
 - [Sparse private updates](sparse-updates.md)
 - [Pacing the privacy budget](budget-pacing.md)
+- [New patients bring their own budget](patient-cohorts.md)
 
 ## Models and learning
 
@@ -110,12 +118,14 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Bulk jobs](bulk-jobs.md)
 - [Provenance of an export](provenance.md)
 - [Single sign-on](single-sign-on.md)
+- [Why reads took seconds at great depths](read-latency.md)
 
 ## Operating a consortium
 
 - [Protocol levels](protocol-levels.md)
 - [Certificates and the CA key travel in manifests](certificates-in-manifests.md)
 - [The fleet view asks on demand](fleet-view.md)
+- [The next run](next-run.md)
 
 ## Verification and scale
 
