@@ -94,9 +94,11 @@ class Topology:
         site = advertisement.site
         known = self.advertisements.get(site)
         if known is not None:
-            if advertisement == known or rank_advertisement(advertisement) <= rank_advertisement(
-                known
-            ):
+            if advertisement.sequence < known.sequence or advertisement == known:
+                return False
+            if advertisement.sequence == known.sequence and rank_advertisement(
+                advertisement
+            ) <= rank_advertisement(known):
                 return False
             self.digest ^= _hash_advertisement(known)
         self.digest ^= _hash_advertisement(advertisement)
@@ -226,13 +228,13 @@ class Topology:
             if neighbor not in self.advertisements[site].saturated_neighbors
             and site not in self.advertisements[neighbor].saturated_neighbors
         }
-        return tuple(
-            tuple(
+        edges = list(self._edges)
+        for site in {site for site, _ in links if site < len(edges)}:
+            edges[site] = tuple(
                 edge._replace(delay_s=UNSTABLE_DELAY_S) if (site, edge.neighbor) in links else edge
-                for edge in edges
+                for edge in edges[site]
             )
-            for site, edges in enumerate(self._edges)
-        )
+        return tuple(edges)
 
     def _extend_connected_sites(self) -> None:
         """Search from the sites that gained a link. `merge` starts over if one was lost."""

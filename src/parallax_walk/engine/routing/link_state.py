@@ -19,6 +19,8 @@ BATCH_INTERVAL_PER_ITEM_S = 0.004
 # A neighbor whose database differs gets a full copy once nothing has changed for the first delay.
 # While some site keeps changing, it gets one after differing for the second.
 RESYNC_DELAY_S, MAX_RESYNC_DELAY_S = 5.0, 10.0
+# The copy grows with the members, and in an overload every database always differs.
+MAX_RESYNC_DELAY_PER_MEMBER_S = 0.1
 # Keeps a sequence that outbids another within the 64 bits of a msgpack integer.
 MAX_SEQUENCE = 1 << 46
 
@@ -64,7 +66,9 @@ class LinkState:
             self._differing_since.pop(neighbor, None)
             return
         differing_s = now - self._differing_since.setdefault(neighbor, now)
-        if now - self._changed_at > RESYNC_DELAY_S or differing_s > MAX_RESYNC_DELAY_S:
+        member_count = len(self._topology.static_view.members)
+        max_delay_s = max(MAX_RESYNC_DELAY_S, MAX_RESYNC_DELAY_PER_MEMBER_S * member_count)
+        if now - self._changed_at > RESYNC_DELAY_S or differing_s > max_delay_s:
             self.send_database(neighbor)
 
     def _replace_own(self, sequence: int, **fields: Any) -> None:
