@@ -3,7 +3,9 @@
 import heapq
 import math
 import statistics
+from collections import deque
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.walk.view import Edge
@@ -53,7 +55,7 @@ def compute_bottleneck_rate(site_edges: SiteEdges) -> float:
     """
     fastest_rates = [get_fastest_rate(edges) for edges in site_edges]
     bottleneck_rate = math.inf
-    for (rate, site, neighbor), _, _ in _join_components(site_edges):
+    for rate, site, neighbor in _join_components(site_edges):
         if BACKUP_RATE_RATIO * rate < min(fastest_rates[site], fastest_rates[neighbor]):
             bottleneck_rate = rate
     return bottleneck_rate
@@ -67,29 +69,38 @@ def find_links_with_slow_detours(
     Both sets hold each link in both directions. A link without a detour is not returned, nor is
     one whose detour carries `snapshot_size` bytes within MAX_DETOUR_TRANSFER_S.
     """
-    other_edges = [
-        [edge for edge in edges if (site, edge.neighbor) not in links]
-        for site, edges in enumerate(site_edges)
-    ]
-    return {
-        link
-        for (detour_rate, _, _), smaller, larger in _join_components(other_edges)
-        if detour_rate * MAX_DETOUR_TRANSFER_S < snapshot_size
-        for site in smaller
-        for neighbor, _, rate in site_edges[site]
-        if neighbor in larger and BACKUP_RATE_RATIO * detour_rate < rate
-        for link in ((site, neighbor), (neighbor, site))
-    }
+    slow_links = set()
+    for site, neighbor in links:
+        edges = site_edges[site] if 0 <= site < neighbor < len(site_edges) else ()
+        for rate in (edge.bytes_per_s for edge in edges if edge.neighbor == neighbor):
+            min_rate = min(snapshot_size / MAX_DETOUR_TRANSFER_S, rate / BACKUP_RATE_RATIO)
+            has_detour = partial(_has_detour, site_edges, links, site, neighbor)
+            if not has_detour(min_rate) and has_detour(0.0):
+                slow_links |= {(site, neighbor), (neighbor, site)}
+    return slow_links
 
 
-def _join_components(
-    site_edges: SiteEdges,
-) -> Iterator[tuple[tuple[float, int, int], set[int], set[int]]]:
-    """Run Kruskal's algorithm, fastest link first.
+def _has_detour(
+    site_edges: SiteEdges, links: set[tuple[int, int]], first: int, second: int, min_rate: float
+) -> bool:
+    """Search from both ends. Every site does so at each change, so it must visit few others."""
+    sides = [({first}, deque([first])), ({second}, deque([second]))]
+    while True:
+        (found, queue), other_found = sides[0], sides[1][0]
+        if not queue:
+            return False
+        site = queue.popleft()
+        for neighbor, _, rate in site_edges[site]:
+            if rate >= min_rate and neighbor not in found and (site, neighbor) not in links:
+                if neighbor in other_found:
+                    return True
+                found.add(neighbor)
+                queue.append(neighbor)
+        sides.reverse()
 
-    Yield each joining `(rate, site, neighbor)` with its smaller and larger component, which are
-    valid until the next item.
-    """
+
+def _join_components(site_edges: SiteEdges) -> Iterator[tuple[float, int, int]]:
+    """Run Kruskal's algorithm, fastest link first, and yield each `(rate, site, neighbor)`."""
     links = [
         (rate, site, neighbor)
         for site, edges in enumerate(site_edges)
@@ -100,7 +111,7 @@ def _join_components(
     for rate, site, neighbor in sorted(links, reverse=True):
         if components[site] is not components[neighbor]:
             smaller, larger = sorted((components[site], components[neighbor]), key=len)
-            yield (rate, site, neighbor), smaller, larger
+            yield rate, site, neighbor
             larger |= smaller
             for member in smaller:
                 components[member] = larger
