@@ -28,19 +28,25 @@ def estimate_time_s(crossing, token_rate, send_s=0.0):
     return time_s if send_s else max(time_s, crossing.visits / token_rate)
 
 
+def get_site_count(arm):
+    return arm.depth + 1 if arm.depth else arm.min_depth
+
+
 def list_points(token_rate):
     """Return the visits, the minutes and the depth of each run that reaches the loss, by series."""
     means, series = report.average_seeds(report.load_runs()), {}
     target = report.find_targets(means)[report.get_case(Arm())]["loss"]
-    for arm, (_, curves) in sorted(means.items(), key=lambda item: item[0].min_depth):
+    for arm, (_, curves) in sorted(means.items(), key=lambda item: get_site_count(item[0])):
         crossing = report.find_crossing(curves, "loss", target)
         if report.get_case(arm) != report.get_case(Arm()) or crossing is None:
             continue
         send_times_s = {}
         if arm == Arm(system="auto", rows=16):
             send_times_s = {"auto": 0.0}
+        elif arm.depth:
+            send_times_s = {"Fixed depth": 0.0}
         elif arm.system == "prototype" and arm.min_depth == arm.max_depth:
-            send_times_s = {"Fixed depth with momentum (prototype)": 0.0}
+            send_times_s = {"Prototype: exact checkpoints, no control loop": 0.0}
         elif arm.system == "fedadam":
             send_times_s = {
                 f"FedAdam, {name}": WEIGHT_COUNT * bit_count / (gbit_s * 1e9)
@@ -48,7 +54,7 @@ def list_points(token_rate):
             }
         for name, send_s in send_times_s.items():
             minutes = estimate_time_s(crossing, token_rate, send_s) / 60
-            series.setdefault(name, []).append((crossing.visits, minutes, arm.min_depth))
+            series.setdefault(name, []).append((crossing.visits, minutes, get_site_count(arm)))
     return series
 
 
