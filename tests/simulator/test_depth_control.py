@@ -16,6 +16,7 @@ def test_depth_falls_while_visits_overshoot_and_returns_afterwards(monkeypatch):
         *inputs, callback = arguments[:5]
         if origin := options.get("origin"):
             levels.append(origin.depth_level)
+            assert origin.genesis_hash == arguments[0].genesis.hash
 
         def report_overshoot(result):
             callback(result._replace(visit=replace(result.visit, overshoot=overshoot)))

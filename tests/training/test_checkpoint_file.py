@@ -15,7 +15,7 @@ from parallax_walk.training.privacy import step_size
 # The last block is partial, and blocks are drawn in runs of 4.
 COUNT = 1030 * BLOCK_LENGTH + 7
 MODEL = ModelSpec("model", 1, (TensorSpec("a", (COUNT,)),))
-CHECKPOINT = Checkpoint(np.arange(COUNT, dtype=np.int32), 0.25, 1000, (2, 3))
+CHECKPOINT = Checkpoint(np.arange(COUNT, dtype=np.int32), 0.25, 1000, (b"genesis", 1, 2, 3))
 
 
 def open_file(directory, sparsity=4, model=MODEL):

@@ -62,9 +62,18 @@ def test_control_level_lowers_the_momentum():
     assert plan_rule(origin=Origin(0, 0, -2.0)).repeated_share == plan_rule().repeated_share / 4
 
 
-@pytest.mark.parametrize("origin", [Origin(1, 0, 0.0), Origin(0, 1, 0.0)])
-def test_recovery_or_rollback_is_not_repeated(origin):
-    rule, change = plan_rule(origin=origin), torch.ones(COUNT)
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"origin": replace(ORIGIN, generation=1)},
+        {"origin": replace(ORIGIN, rollback_serial=1)},
+        {"origin": replace(ORIGIN, genesis_hash=b"other consortium")},
+        {"origin": replace(ORIGIN, run_id=7)},
+        {"lap_length": -100},
+    ],
+)
+def test_checkpoint_of_another_history_or_a_later_step_is_not_repeated(fields):
+    rule, change = plan_rule(**fields), torch.ones(COUNT)
     assert rule.finish_change(change) == 0 and change.eq(1).all()
 
 

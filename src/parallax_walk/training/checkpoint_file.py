@@ -19,6 +19,7 @@ from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.training.privacy import step_size
 
 _CHECKPOINT_SUFFIX = ".momentum"
+_FORMAT_VERSION = 1
 
 
 class Checkpoint(NamedTuple):
@@ -27,11 +28,14 @@ class Checkpoint(NamedTuple):
     values: IntegerArray
     grid_step: float
     update_count: int
-    # The generation and the rollback serial. A displacement across a change of either is not
-    # the result of updates, and must not be repeated.
-    history: tuple[int, int]
+    # The genesis hash, the run, the generation and the rollback serial. A displacement across a
+    # change of any is not the result of updates, and would leak the other history's weights.
+    history: tuple[bytes, int, int, int]
     # The blocks that `values` has, or None for all.
     block_indices: IntegerArray | None = None
+
+    def precedes(self, other: "Checkpoint") -> bool:
+        return self.history == other.history and self.update_count <= other.update_count
 
     def has_blocks(self, block_indices: IntegerArray | None) -> bool:
         if self.block_indices is None:
@@ -53,14 +57,14 @@ class _EncodedCheckpoint(msgspec.Struct, array_like=True):
     values: bytes
     grid_step: float
     update_count: int
-    history: tuple[int, int]
+    history: tuple[bytes, int, int, int]
     block_indices: list[int] | None
 
 
 class CheckpointFile:
     """A missing or damaged file costs one visit's momentum, so it is neither synced nor required.
 
-    It holds only weights that every member can have.
+    It holds only weights that every member of the checkpoint's consortium can have.
     """
 
     def __init__(self, budget_path: Path, model: ModelSpec, settings: TrainingSettings) -> None:
@@ -69,7 +73,7 @@ class CheckpointFile:
         self._max_block_count = step_size.select_step_size(settings, count, math.inf).block_count
         # The checksum includes these, so the file of another model or sparsity counts as damaged.
         self._layout = msgspec.msgpack.encode(
-            (model.name, model.seed, count, self._max_block_count)
+            (_FORMAT_VERSION, model.name, model.seed, count, self._max_block_count)
         )
 
     def load_checkpoint(self) -> Checkpoint | None:

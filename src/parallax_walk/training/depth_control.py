@@ -32,6 +32,9 @@ class Origin(msgspec.Struct, frozen=True, array_like=True):
     generation: int
     rollback_serial: int
     depth_level: float
+    # The hash of the consortium's genesis record, and the record's run.
+    genesis_hash: bytes = b""
+    run_id: int = 0
 
 
 def add_overshoot(control: DepthControl, overshoot: float, age: int) -> DepthControl:

@@ -76,7 +76,8 @@ def create_checkpoint(request: VisitRequest) -> Checkpoint | None:
     """Return None unless `request` is an early visit with momentum. `values` are not copied."""
     if request.origin is None or not request.settings.has_momentum:
         return None
-    history = request.origin.generation, request.origin.rollback_serial
+    origin = request.origin
+    history = origin.genesis_hash, origin.run_id, origin.generation, origin.rollback_serial
     return Checkpoint(request.values, request.grid_step, request.step - request.age, history)
 
 
@@ -94,7 +95,7 @@ def plan_rule(
     threshold = step_size.get_damping_threshold(request.step, MIN_DAMPING_THRESHOLD)
     depth = settings.get_lookahead_depth(request.step)
     rule = VisitRule(threshold, _compute_rate_age(request, depth), LOOKAHEAD_RATE_SHARE)
-    if previous and previous.history == current.history and previous.has_blocks(block_indices):
+    if previous and previous.precedes(current) and previous.has_blocks(block_indices):
         lap_length = max(current.update_count - previous.update_count, request.age + 1)
         rule = rule._replace(rate_age=_compute_rate_age(request, min(depth, lap_length - 1)))
         if lap_length <= LOOKAHEAD_RATE_SHARE * settings.get_tolerated_visit_count(request.step):
