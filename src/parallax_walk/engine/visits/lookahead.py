@@ -193,7 +193,13 @@ class Lookahead:
             position,
             lambda result: self._finish_visit(visit, check_result(manifest, step, max_age, result)),
             age=max_age,
-            origin=Origin(record.generation, record.rollback_serial, record.depth_level),
+            origin=Origin(
+                record.generation,
+                record.rollback_serial,
+                record.depth_level,
+                manifest.genesis.hash,
+                record.run.run_id,
+            ),
         )
         context.log_event(events.EarlyVisitStarted(step=record.step, max_age=max_age))
 
