@@ -19,6 +19,10 @@ rates, so 110 turnarounds need about 8 each. Steep directions oscillate above a 
 - If a lap is so short that all sites are within the sum at the full rate, they take it without momentum. Over a short lap,
   a sparse momentum term would be mostly noise. The term is also limited to half of the site's own step.
 
+**Where the previous checkpoint lives.** In the worker's memory it was lost whenever a forked worker was released, so a large benchmark had no momentum and no control loop. The whole
+checkpoint in a file would be 42 MB a visit for the large adapter. So the next visit's blocks are drawn one visit early, and only their values are stored. The first version of that file
+identified the model but not the consortium. A site that took its budget files to a new consortium then repeated the displacement from the old one's weights, with a correlation of -0.19 on real nodes.
+
 ## Method
 
 `python -m benchmarks.learning.cohorts` describes the harness. `benchmarks/learning/cohorts/results.jsonl` has every run under its command-line arm, and
@@ -35,18 +39,21 @@ for pythia-14m. distilgpt2 has six times the weights, and so far less of that bi
 
 ## Result
 
-[The manual](../docs/learning.md#with-lookahead) has the visits and turnarounds. Text meets the goal on both models, and on `kernel`, which ran only after the rule was fixed. So do distilgpt2's labels.
-The margin is about that of the noise, and the minutes are within 3 of the limit.
+[The manual](../docs/learning.md#with-lookahead) has the table. The mean loss on text meets the goal under skew by region and speed, and misses it by 0.011 under skew by size. The worst tenth
+misses it by 0.01 to 0.04 in four cases of six. pythia-14m's labels miss it in all four. The margin is about that of the noise wherever it is met.
 
-- **pythia-14m's labels miss it.** After 4,500 visits and 117 turnarounds the loss is 0.214 against 0.182, and the accuracy 93.4% against 94.2%. With a topic that only the slow sites have,
-  they are 0.198 against 0.182 and 94.7% against 94.3%, and the control loop stretched the run to 145 turnarounds.
-- **SmolLM2-135M ran only in part,** with 2 rows. It was stable. Its text loss after 1,500 visits was 2.781, against 2.780 for a sequential walk with 8 rows. Its labels had 94.4% after 1,960 visits, and the sequential
-  walk 93.1%. Its first 400 visits were worse with a rate of 0.6, which counted against that rule, so it is no fully independent check.
+- **Two corrections.** The first results had the regions in a strict cycle and exact checkpoints. The later ones (`run_share=0.42`) have the product's tours, and most have its rounding. The mean on text did not change.
+  The worst tenth was first reported as met after 4,160 visits, but the three seeds' stored curves end in a tie, at 4.192.
+- **SmolLM2-135M** has 2 rows a visit and its sequential baseline 8, which counts against `auto`. The baseline was stopped at 2,730 visits; its trend gives about 2.68 at 3,000, which `auto` did not reach.
+  Its first 400 visits were worse with a rate of 0.6, which counted against that rule, so it is no fully independent check. On labels it ran only to 1,960 visits.
+- **Real nodes.** 18 nodes made by the production commands trained pythia-14m on full batches of 256, with one topic at each site (`benchmarks.learning.default_consortium`, b6614c0b). Their published versions had a loss of
+  3.969, 3.878, 3.830 and 3.800 after 89, 162, 246 and 328 visits. The shipped sequential visits, in one process on the same notes, had 3.949, 3.876, 3.831 and 3.824 after 72, 144, 252 and 288. That is one run each,
+  and a tenth of the goal's length. The nodes shared three cores with other work: visits took 19 s on average, seven failed, and 10.6 of the 18 sites computed at once.
+- **The turnaround of 21.5 s is optimistic.** Besides that figure, the simulated engine with 600 sites and 20 s visits saved 51 updates in its first 200 s, where this model has about 60. It was too slow to run further.
 - **Small consortia** lose a little at first. The text loss after 400 and 800 visits was 3.689 and 3.602 with 6 sites, against 3.679 and 3.585 sequentially. With 24 sites it was 3.740 and 3.601 against
   3.678 and 3.589, and at a sparsity of 16 it was 3.955 and 3.829 against 3.931 and 3.854. Those 800 visits took 130 turnarounds with 6 sites, and 47 with 24.
 - **A long run** of 52,000 visits on text, with 1 row, reached a depth of 255 in 402 turnarounds and a loss of 3.29. It had the full depth at every score.
-- **Not run:** further seeds on labels, skew by size, text with skew by speed, `kernel`'s labels, and learning on real nodes. Their sequential baselines are stored.
-  Eight real nodes ran 70 updates under the rule, which showed only that the overshoot reaches the records.
+- **Not run:** further seeds under skew by size or speed, and the long run, the small consortia and distilgpt2 with the product's tours and rounding.
 
 ## Rules that lost
 
@@ -86,12 +93,46 @@ pythia-14m after about 4,300 visits and 105 to 113 turnarounds. The rate is a sh
   the steep part of the error made that damage up to three times as large, and at best 12% smaller.
 - **Labels prefer less noise, and text more rate.** No rule met pythia-14m's label loss. The rate of 0.4 came closest, and missed on text.
 
+## A second attempt at labels
+
+A forward pass selects the rows with errors (`screen=1`), which nearly halves a run's time. The 576 test labels are too few, so these trials also report the loss on each visit's rows before it trains on them, and some hold out
+2,100 further rows. pythia-14m, 16 rows, one seed each:
+
+| | Training loss near visit 1,800 | Test loss near 4,300 | On the 2,100 rows |
+|---|---|---|---|
+| Sequential, at 3,000 visits for the last two | 0.19 to 0.20 | 0.168, 0.182 | 0.167 |
+| The rule, in three runs | 0.22 to 0.25 | 0.181 to 0.214 | 0.182, 0.185 |
+| No momentum | 0.257 | stopped | |
+| Momentum 0.68 | 0.227 | stopped | |
+| Rate 0.3, sum 3 | 0.30 at 1,400, against 0.25 | stopped | |
+| A sum that starts at 1, and takes 1,200 visits to reach 5 | 0.28 at 1,400 | stopped | |
+| Threshold 0.2 or 0.3 | 0.251, 0.225 | 0.180 | 0.178 |
+| A grid half as wide, in two runs | 0.231, 0.237 | 0.189, 0.178 | 0.180 |
+
+None closes the gap, so the rule is unchanged. **"Labels prefer less noise" was at most half right:** for the first 2,000 visits every lower rate is behind, in proportion to the sum of the rates. The walk oscillates
+for its first 800 visits, but preventing that gained nothing. The finer grid costs 45% more bytes in each diff. Skew by size is worst, with or without rounded checkpoints, and its cause is unknown.
+
+## Rounded checkpoints
+
+The starting weights were rounded with the error variance of a share of `depth` updates. pythia-14m, 4 rows, one seed:
+
+| Share | Text loss after 1,000, 3,000 and 4,300 visits | Last overshoot | Label loss after 4,300 |
+|---|---|---|---|
+| 0 | 3.635, 3.521, 3.481 | 0.62 | 0.213 |
+| 1 | 3.634, 3.524, 3.486 | 0.73 | 0.206 |
+| 4 | 3.667, 3.547, 3.504 | 0.79 | |
+
+The product has 0.5. Sparse updates were not measured with it.
+
 ## Runs within a region
 
 pythia-14m, 4 rows, after 4,300 visits with a depth of 16 to 75. Under prototypes of the rule, with runs of 1, 3 and 6 and in a shuffled order, the label loss was 0.207, 0.232, 0.224 and 0.240, all at 93%.
 **Runs of 25 from step 0 kept the accuracy at 17 to 24% for 3,600 visits.** Their period is about four turnarounds, at which a delayed loop resonates. Text was behind early, 4.27 against 3.90
 after 400 visits, and level at the end. Late runs of 25 did no visible harm: begun at step 12,000, at a depth of 122, they left the label loss at
 0.19 to 0.22 until step 17,700, against 0.22 before. That run had 1 row, and no control run. Its worst tenth had 0.37 near step 14,000 and 0.45 at the end, so it does not rule out harm to them.
+
+On the product's tours, runs of twice the depth over the regions left text unharmed: 3.484 and 4.244 for the worst tenth, against 3.482 and 4.232. On labels, the training loss over visits 800 to 2,400 was 0.245 in a strict cycle,
+0.275 with the runs that long visits get, and 0.284 with the depth over the regions, which short visits get. On the 2,100 rows they ended at 0.185, 0.182 and 0.191. Each is one seed.
 
 ## The control loop
 
@@ -113,6 +154,18 @@ The speed of recovery took three tries. At a fixed 0.15 doublings a turnaround, 
 tolerance the walk overshot again, from a loss of 3.65 to 4.08. The increase is now additive, about three sites a turnaround. That last change came after most runs above. It does not affect
 a run whose level stays at 0, as on text.
 
+**The loop throttled labels for nothing.** With a topic that only slow sites have, the first 400 visits took 58 to 61 turnarounds, and 29 without the loop. A wrong guess was windup: the level never came near its bound.
+That walk does oscillate, with a mean overshoot of 2 to 4, but later visits repair it. Text at three times the rate has 6 to 8, and labels 3 to 4. So the overshoot is now divided by 1 + 3 times the schedule's factor,
+which is 4 at step 0 and 1.5 at step 3,000. That run now takes 114 turnarounds instead of 145. The figures above precede this.
+
+| With the discount; 4 rows | Result | Before |
+|---|---|---|
+| Text, 3 times the rate, after 2,400 visits | 3.61 in 345 turnarounds | 3.60 in 1,190 |
+| Text, 3 times the tolerance, after 4,000 | 3.56 in 78 | 3.55 in 95 |
+| Labels, 3 times the rate | 33% after 400 visits, and 88% after 3,000, in 123 | 87% after 400, and 90% after 2,400, in 326 |
+
+The last row is its price. A discount that fades as the level falls was meant to lower that, and ended at 55%, so recovery on labels at such a rate is erratic. Each is one run.
+
 ## Time against visits
 
 ![Modeled time against visits](lookahead-momentum.png)
@@ -123,14 +176,18 @@ which limits no row. The runs other than `auto` have 3 or 4 rows and one seed, s
 | | Visits | Turnarounds | Minutes | With a server of 1 Gb/s | 1 Gb/s and 4 bits | 10 Gb/s |
 |---|---|---|---|---|---|---|
 | `auto` | 4,030 | 107 | 38 | | | |
-| Depth 64, momentum 0.6 | 6,400 | 101 | 36 | | | |
-| Depth 128, momentum 0.72, 0.002 short of the loss | 9,000 | 71 | 25 | | | |
-| Depth 256, momentum 0.8 | 13,800 | 54 | 19 | | | |
+| Depth 64 | 6,500 | 103 | 37 | | | |
+| Depth 128 | 9,900 | 79 | 28 | | | |
+| Depth 256 | 15,600 | 63 | 23 | | | |
+| A prototype of depth 256, with exact checkpoints and no loop | 13,800 | 54 | 19 | | | |
 | FedAdam, 64 a round | 5,700 | 89 | | 48 | 40 | 34 |
 | FedAdam, 128 | 6,400 | 50 | | 36 | 27 | 20 |
 | FedAdam, 256 | 9,700 | 38 | | 41 | 27 | 16 |
 
 FedAdam has Nesterov momentum of 0.7, rates of 2, 3 and 3, and the threshold of 0.05. Each was run once, without a further sweep. It is far stronger than the earlier baseline, and needs fewer turnarounds and visits than any
-fixed depth. Depth 256 takes 0.54 of its best time at 1 Gb/s, for a goal of half, and twice its visits.
+fixed depth. **Depth 256 takes 0.63 of its best time at 1 Gb/s, for a goal of half,** and 2.4 times its visits. That needs a token of 12 updates a second, which has not been measured with that adapter. At the 9.7 that real nodes
+reached with a smaller one (d71f9a54), it takes 27 minutes, or 0.75.
 
-These fixed depths are a prototype, with a sum of 5 and momentum. The product's fixed depth still has a sum of 1 and no momentum, because the control loop cannot lower the sum of a depth that divides its rate.
+**The rule of a fixed depth.** It had a sum of 1 and no momentum. It now has the sum of `auto`, and a momentum that rises with the loss of rate, up to 0.8. Its rate follows the manifest's depth, so the control loop lowers the sum by lowering the depth.
+A rate that followed each visit's age diverged at once, to a loss of 5.5: the ages of the first cohort run from 0 to 64, and their rates sum to 14. Half the rate for a site's first visit only still oscillated, and the loop stretched
+depth 256 to 91 turnarounds. The rate therefore starts at 0.3 of its value, and rises over 24 turnarounds.

@@ -15,8 +15,13 @@ A discharge note has about 2,300 tokens. With rows of 1,024 or 4,096, five thing
 A long visit also showed [a lost turn](bugs/late-reservation-ended-long-turns.md).
 
 **The deadline.** One that follows the ledger's typical visit has no value before the first visit, and sites that shrink their batch to fit it would keep it low.
-A long default for every length would slow the detection of a hung worker in all consortia. So it is 30 s up to 256 tokens, and above that sized for 1,000 tokens a second. On three real nodes with
+A long default for every length would slow the detection of a hung worker in all consortia. So it was 30 s up to 256 tokens, and above that sized for 1,000 tokens a second. On three real nodes with
 pythia-14m and only `training.sequence_length=1024` set, visits of 3 to 7 minutes kept a batch of 256, without a regeneration.
+
+That still cut the batch of a 20 s step at 256 tokens. With lookahead a hung worker does not hold the token, so there the deadline now follows the length throughout: 131 s at 256.
+
+**Publication at 1,024 tokens.** Three real nodes with pythia-14m, a vocabulary of 6,144 and lookahead kept a batch of 255 in visits of about 95 s, and published their first version 8.5 minutes after it was staged. Each evaluator needed 90 s of CPU time.
+Inference has a lower priority than training, and got a tenth of a core on the shared cores until its priority was raised by hand for the last minute. With lookahead a small consortium's trainers never idle, so a CPU site needs a spare core for it.
 
 **The reading.** Answering analysts during the rest of the reserve would be simpler, but would show them when the reading really ended.
 

@@ -136,9 +136,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     privacy: PrivacySettings = PrivacySettings()
     # The upcoming sites that train on an ancestor of the token while they wait. A new private
     # consortium gets "auto", whose depth rises as the rate falls. With 0, a visit starts from
-    # exactly its parent's weights. A fixed depth of 256 halves the time of "auto", and is off
-    # because it lowers the rate and so needs over three times the privacy budget. Set it when time
-    # matters more. See journal/lookahead-momentum.md.
+    # exactly its parent's weights. A fixed depth of 256 saves 40% of the time of "auto", and is off
+    # because it lowers the rate and so needs four times the visits. Set it when time matters more
+    # than the privacy budget. See journal/lookahead-momentum.md.
     lookahead_depth: LookaheadDepth = 0
     # The largest sum of the rates of concurrent visits. The depth of "auto" and the rate of a
     # fixed depth follow from it, and its default from noise_tolerance.
