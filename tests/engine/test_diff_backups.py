@@ -4,6 +4,7 @@ import pytest
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.consensus.backup_tracker import BackupTracker
+from parallax_walk.engine.consensus.coordinator import Coordinator
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.messages import LedgerRequest, WeightsRequest
 from parallax_walk.status import PauseCause
@@ -136,7 +137,8 @@ def test_diffs_are_released_without_versions_and_still_rebuild_the_weights():
     assert not list_lost_steps(simulation, saved)
 
 
-def test_records_that_the_coordinator_has_missed_need_no_complete_weights(monkeypatch):
+@pytest.mark.parametrize("is_moving", [False, True])
+def test_records_that_the_coordinator_has_missed_need_no_complete_weights(monkeypatch, is_moving):
     record_commits = BackupTracker._record_commits
 
     def record_some_commits(tracker, records):
@@ -147,9 +149,17 @@ def test_records_that_the_coordinator_has_missed_need_no_complete_weights(monkey
 
     monkeypatch.setattr(BackupTracker, "_record_commits", record_some_commits)
     simulation = create_simulation(24, depth=20)
-    traffic = Traffic(simulation)
+    traffic, acceptors = Traffic(simulation), simulation.list_acceptors()
+    for site in acceptors[:3] if is_moving else ():
+        monkeypatch.setattr(Coordinator, "find_coordinator", lambda _, site=site: site)
+        # The advertisement that moves the coordinator causes a poll at every site.
+        for host in simulation.hosts.values():
+            host.engine.request_poll()
+        simulation.wait_for_saves(25, timeout_s=2)
     simulation.wait_for_saves(60, timeout_s=3)
-    assert not traffic.list_messages(WeightsBackupRequest | WeightsRequest)
+    assert not traffic.list_messages(WeightsBackupRequest)
+    # In the longer run, sites also fetch weights to release their diffs.
+    assert is_moving or not traffic.list_messages(WeightsRequest)
 
 
 def test_backups_of_a_site_that_becomes_the_learner_are_replaced():

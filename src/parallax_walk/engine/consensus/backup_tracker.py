@@ -51,7 +51,7 @@ class BackupTracker:
         self._updates: dict[int, _Update] = {}
         # By the hash of their weights, oldest first. A receipt can precede the commit.
         self._receipts: dict[bytes, BackupStored] = {}
-        self._last_record = replica.anchor
+        self._last_record, self._coordinating_since = replica.anchor, math.inf
         # The step at which a site joined the log, until another has stored weights from then on.
         self._joined_at_step: int | None = None
         self._weights_requested_at, self._weights_request_count = -math.inf, 0
@@ -70,16 +70,25 @@ class BackupTracker:
     def record_backup(self, record: Record) -> None:
         """Note that the coordinator of a witness round has found a backup of `record`."""
         if record.rank[:2] == self._replica.anchor.rank[:2]:
+            # After a reset, only complete weights can have given the coordinator a backup.
+            if not self._backed_up_step and record.step >= (self._joined_at_step or 0):
+                self._joined_at_step = None
             self._advance_step(record.step)
 
-    def request_backups(self) -> None:
-        """The coordinator calls this in every poll."""
+    def request_backups(self, is_coordinator: bool) -> None:
+        """A new coordinator first waits for the receipts that the sites repeat to it."""
+        now = self._context.get_time()
+        self._coordinating_since = (
+            min(self._coordinating_since, now) if is_coordinator else math.inf
+        )
+        if not is_coordinator:
+            return
         if self._joined_at_step is not None and self.can_create_backup():
             self._request_weights()
         if self.has_backup(self._replica.anchor) or not self.can_create_backup():
             return
         first = next(iter(self._updates.values()), None)
-        waited_s = self._context.get_time() - first.committed_at if first else math.inf
+        waited_s = now - max(first.committed_at, self._coordinating_since) if first else math.inf
         if waited_s > (MAX_DIFF_WAIT_S if first and first.parent else RECEIPT_TIMEOUT_S):
             self._request_weights()
         updates, stored = self._updates.values(), self._receipts

@@ -27,6 +27,8 @@ from parallax_walk.protocol.saves import get_diff_hash
 STORE_TIMEOUT_S = 10.0
 # The diffs that a new snapshot contains are deleted within this time.
 RELEASE_DELAY_S = 5.0
+# This many receipts are repeated to a new coordinator, for up to this long.
+MAX_UNCONFIRMED_COUNT, RECEIPT_LIFETIME_S = 32, 60.0
 
 
 class BackupWriter:
@@ -51,6 +53,9 @@ class BackupWriter:
         self._requested_until = self._compacted_at = -math.inf
         # The records of requests. Their rows may otherwise be only at log sites for some seconds.
         self._requested_records: deque[Record] = deque(maxlen=MAX_UNCOMMITTED_COUNT)
+        # The records whose receipts no round has confirmed, and where and when those were sent.
+        self._unconfirmed: deque[Record] = deque(maxlen=MAX_UNCONFIRMED_COUNT)
+        self._last_receipt: tuple[int | None, float] = None, -math.inf
         replica.add_witness_listener(self._store_rows)
         context.network.subscribe(DiffBackupRequest, self._receive_diff_request)
         context.network.subscribe(WeightsBackupRequest, self._receive_weights_request)
@@ -59,11 +64,14 @@ class BackupWriter:
         needs_own_weights = self._log.is_following and has_full_log(self._context)
         self._replica.environment.needs_own_weights = needs_own_weights
         self._add_own_records()
+        if self._unconfirmed:
+            self._repeat_receipts()
         now = self._context.get_time()
         for record, deadline in list(self._deadlines.items()):
             if self._log.is_logged(record):
                 del self._deadlines[record]
                 self._send_receipt(record)
+                self._unconfirmed.append(record)
             elif now > deadline:
                 del self._deadlines[record]
             else:
@@ -142,11 +150,23 @@ class BackupWriter:
         final = (x for x in records if x.slot < newest.slot and is_on_line(x, newest))
         self._replica.writer.add_rows(LedgerRow(record, None) for record in final)
 
+    def _repeat_receipts(self) -> None:
+        """A new coordinator cannot ask for the receipts of records that it has missed."""
+        records, (site, sent_at) = self._unconfirmed, self._last_receipt
+        while records and self._coordinator.has_backup(records[0]):
+            records.popleft()
+        if self._context.get_time() - sent_at > RECEIPT_LIFETIME_S:
+            records.clear()
+        if records and site != self._coordinator.find_coordinator():
+            for record in filter(self._log.is_logged, records):
+                self._send_receipt(record)
+
     def _send_receipt(self, record: Record) -> None:
         if (site := self._coordinator.find_coordinator()) is not None:
             base_hash = self._weights.get_file_bases()[record.weights_hash]
             message = BackupStored(record.step, record.weights_hash, base_hash)
             self._context.network.send(site, message)
+            self._last_receipt = site, self._context.get_time()
 
     def _receive_diff_request(self, origin: int, request: DiffBackupRequest) -> None:
         parent, record = request.parent, request.record

@@ -44,7 +44,7 @@ class Coordinator:
     ) -> None:
         self._context = context
         self._replica = replica
-        self._backups = backups
+        self._backups, self.has_backup = backups, backups.has_backup
         self._preparation: _Preparation | None = None
         # The start and the weights of the last round that reached this site, from any coordinator.
         self._round_started_at, self._round_weights_hash = -math.inf, b""
@@ -84,8 +84,7 @@ class Coordinator:
             return
         if needs_lease:
             self._request_confirmation(coordinator)
-        if coordinator == self._context.site:
-            self._backups.request_backups()
+        self._backups.request_backups(coordinator == self._context.site)
         if self._preparation is None and self._is_round_due(coordinator == self._context.site):
             self._prepare_round()
         if self._preparation is not None:
