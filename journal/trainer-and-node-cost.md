@@ -105,6 +105,28 @@ The proxies' accuracy is unchanged: a short message beside a bulk transfer takes
 The first run had more wrappers, and neither published a version. The second includes 20 s of an [injected fault](bugs/missing-keepers.md).
 The host was saturated in both. The median node's share did not fall: it includes its visits, and these became 60% more frequent.
 
+**600 nodes miss the target.** One run of `consortium-private.json` at `76806d5b` and depth 96 had about 24 free cores. In the 40 s before its first version it
+saved 15 to 19 updates a second at 1.2 to 1.6 core-seconds each: 14.6 cores for the nodes, 5.9 for trainers, 1.7 for inference and 1.0 for proxies. With the start
+and the [spread of a version](bugs/advertisement-overload.md), the whole 170 s cost 2.5 per update. The median node took 2.1% of a core as before, and all processes 65 GB.
+The nodes are what remains.
+
+## Growth
+
+`benchmarks.handoff.simulate_growth` measures the objects that each engine references, and its stored bytes, with privacy, lookahead, readers and
+versions. A simulated update takes 25 to 45 ms, and both runs were stopped before the intended 100,000. Each value is the largest of the sites.
+
+| sites, ledger retention | saves | memory, MB | weights and diffs, kB | other values, kB | ledger, kB |
+|---|---|---|---|---|---|
+| 10, 2,000 rows; before the backups of diffs | 10,939 | 10.7 | 110 | 34 | 2,158 |
+| | 21,881 | 11.0 | 103 | 41 | 2,163 |
+| | 41,435 | 11.1 | 117 | 40 | 2,170 |
+| 4, 500 rows; all sites are acceptors | 10,092 | 9.6 | 55 | 31 | 535 |
+| | 20,771 | 9.6 | 57 | 35 | 535 |
+| | 30,135 | 9.6 | 59 | 24 | 535 |
+
+The second run had the same memory at 40,792 saves. The rise of 4% in the first is unexplained. With the default retention, the ledger grows by
+500 to 800 bytes a record throughout.
+
 ## Rejected
 
 - **Only acceptors and auditors copy all rows.** A row costs a site 45 microseconds with warm caches, or 1.1 ms a second at 25 updates a second. The
