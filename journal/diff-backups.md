@@ -37,7 +37,9 @@ A receiver and an author that both stop at the handoff leave the same gap.
   later diffs rebuild the chain. This needs no message and no timeout. Every site downloads each version anyway. Without versions it fetches a snapshot for every
   eight snapshots' worth of diffs.
 - **A site that joins the log takes its backups along,** so another site then stores complete weights. The first design relied on the acceptor that leaves. But none leaves for a
-  learner, and on 24 real nodes the loss of the log paused the walk: two early diffs were only at the site that had become the learner. Saves wait for those weights after a new learner.
+  learner, and on 24 real nodes the loss of the log paused the walk: two early diffs were only at the site that had become the learner. After a new learner, saves wait until the other sites' receipts, or such weights, cover every update.
+  Always waiting for a download delayed the saves of 600 loaded nodes for seconds at each rotation, and for 40 s during a version's spread, as far as their events show.
+  The acceptor that leaves therefore sends a receipt for its log, so only the few updates since then matter. The same holds if it returns as the learner.
   After a new acceptor they do not, because that would lengthen every failover, and the displaced disk is a ninth.
 - **The rebuild precedes the old rules, and changes none.** It ends with an ordinary snapshot at the candidate, which the next survey or call finds.
   Diffs are summed 32 at a time. If a sum fails its hash, they are applied singly, and the damaged one is fetched from its other site.

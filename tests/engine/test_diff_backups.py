@@ -7,6 +7,7 @@ from parallax_walk.engine.consensus.backup_tracker import BackupTracker
 from parallax_walk.engine.consensus.coordinator import Coordinator
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.messages import LedgerRequest, WeightsRequest
+from parallax_walk.engine.visits import committee
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import find_snapshot_name, parse_blob_name
 from tests.engine.test_diff_log import (
@@ -188,3 +189,23 @@ def test_ledger_rows_of_saves_among_log_sites_survive_their_disks():
     simulation.loop.run_for(1)
     slots = {slot for machine in simulation.machines for slot in machine.disk.rows}
     assert {x.slot for x in records if {x.author, x.next_holder.site} <= keepers} <= slots
+
+
+def test_saves_need_no_download_of_weights_after_a_rotation(monkeypatch):
+    simulation = create_simulation(24, depth=12)
+    traffic, learner = Traffic(simulation), simulation.checker.chosen[-1].learner
+    traffic.is_lost = lambda site, neighbor, message: isinstance(message, WeightsBackupRequest)
+    acceptors = simulation.list_acceptors()
+    monkeypatch.setattr(Coordinator, "find_coordinator", lambda _: acceptors[-1])
+    with monkeypatch.context() as patch:
+        patch.setattr(committee, "TERM_DEADLINE_COUNT", 0.01)
+        assert simulation.loop.run_until(lambda: learner in simulation.list_acceptors(), 5)
+    assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].learner is not None, 5)
+    simulation.loop.run_for(1)
+    record = simulation.checker.chosen[-1]
+    coordinator = simulation.hosts[acceptors[-1]].engine._coordinator
+    assert simulation.loop.run_until(lambda: coordinator.has_backup(record), 1)
+    monkeypatch.undo()
+    saved = wipe_log_sites(simulation)
+    simulation.expect_resumption()
+    assert not list_lost_steps(simulation, saved)

@@ -5,8 +5,11 @@ are log sites, the coordinator asks another site. See journal/diff-backups.md.
 """
 
 import math
+from collections import deque
+from collections.abc import Set
 from dataclasses import dataclass
 from itertools import islice
+from typing import NamedTuple
 
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
@@ -38,6 +41,12 @@ class _Update:
     request_count: int = 0
 
 
+class _Receipt(NamedTuple):
+    step: int
+    base_hash: bytes | None
+    sites: set[int]
+
+
 class BackupTracker:
     """Every log site follows the updates, so that any of them can become the coordinator."""
 
@@ -49,11 +58,15 @@ class BackupTracker:
         self._backed_up_step = 0
         # The committed updates after that, by step.
         self._updates: dict[int, _Update] = {}
+        # The newest that have a backup. They need another if its site joins the log.
+        self._covered: deque[_Update] = deque(maxlen=MAX_REQUEST_COUNT)
         # By the hash of their weights, oldest first. A receipt can precede the commit.
-        self._receipts: dict[bytes, BackupStored] = {}
+        self._receipts: dict[bytes, _Receipt] = {}
         self._last_record, self._coordinating_since = replica.anchor, math.inf
         # The step at which a site joined the log, until another has stored weights from then on.
         self._joined_at_step: int | None = None
+        # The acceptors that left last, each with the step up to which no backup relies on it.
+        self._left_at_steps: dict[int | None, int] = {}
         self._weights_requested_at, self._weights_request_count = -math.inf, 0
         replica.add_commit_listener(self._record_commits)
         context.network.subscribe(BackupStored, self._receive_receipt)
@@ -70,9 +83,6 @@ class BackupTracker:
     def record_backup(self, record: Record) -> None:
         """Note that the coordinator of a witness round has found a backup of `record`."""
         if record.rank[:2] == self._replica.anchor.rank[:2]:
-            # After a reset, only complete weights can have given the coordinator a backup.
-            if not self._backed_up_step and record.step >= (self._joined_at_step or 0):
-                self._joined_at_step = None
             self._advance_step(record.step)
 
     def request_backups(self, is_coordinator: bool) -> None:
@@ -131,7 +141,9 @@ class BackupTracker:
         """Return one of the nearest sites outside the log, preferring those without a fault."""
         context = self._context
         sites = context.topology.get_view().durable - list_log_sites(self._replica.latest.chain)
-        healthy = [site for site in sites if not context.topology.is_impaired(site)]
+        # An acceptor that has just left is often the next learner.
+        others = sites.difference(self._left_at_steps)
+        healthy = [site for site in others if not context.topology.is_impaired(site)]
         size = context.snapshot_size
         nearest = sorted(healthy or sites, key=lambda x: (context.network.get_cost_s(x, size), x))
         return nearest[index % min(len(nearest), BACKUP_SITE_COUNT)]
@@ -146,11 +158,18 @@ class BackupTracker:
         if joined and last.step and has_log(self._context, self._replica.latest.chain):
             self._joined_at_step, self._weights_request_count = last.step, 0
         # A replacement or a recovery can abandon updates, and follow the loss of any disk.
-        if parent.rank[:2] != last.rank[:2] or last.learner in joined:
-            self._backed_up_step = 0
+        if parent.rank[:2] != last.rank[:2]:
             self._updates.clear()
+            self._covered.clear()
             self._receipts.clear()
+            self._left_at_steps.clear()
+        elif left := dict(parent.child_acceptors).keys() - dict(last.child_acceptors):
+            self._left_at_steps = dict.fromkeys(left, min(self._backed_up_step, parent.step))
         chain = self._replica.latest.chain
+        if parent.rank[:2] != last.rank[:2] or last.learner in joined:
+            self._reopen_updates(
+                self._left_at_steps.pop(last.learner, 0), list_log_sites(chain) | joined
+            )
         if self._context.site not in list_log_sites(chain) or not has_log(self._context, chain):
             self._updates.clear()
             return
@@ -164,12 +183,29 @@ class BackupTracker:
             del self._updates[next(iter(self._updates))]
         self._advance_step(0)
 
+    def _reopen_updates(self, valid_step: int, log_sites: Set[int | None]) -> None:
+        """Disregard the receipts that only `log_sites` gave for the updates after `valid_step`."""
+        self._backed_up_step, now = min(self._backed_up_step, valid_step), self._context.get_time()
+        self._receipts = {k: x for k, x in self._receipts.items() if not x.sites <= log_sites}
+        complete_steps = (x.step for x in self._receipts.values() if x.base_hash is None)
+        min_step = max([self._backed_up_step, *complete_steps])
+        reopened = {
+            x.record.step: _Update(x.record, x.parent, now, now)
+            for x in self._covered
+            if x.record.step > min_step
+        }
+        self._updates = reopened | self._updates
+        self._covered.clear()
+
     def _receive_receipt(self, origin: int, receipt: BackupStored) -> None:
         if origin in list_log_sites(self._replica.latest.chain):
             return
         step, known = self._backed_up_step, self._receipts.get(receipt.weights_hash)
-        if known is None or known.base_hash is not None:
-            self._receipts[receipt.weights_hash] = receipt
+        if known is not None and (known.step, known.base_hash) == (receipt.step, receipt.base_hash):
+            known.sites.add(origin)
+        elif known is None or known.base_hash is not None:
+            item = _Receipt(receipt.step, receipt.base_hash, {origin})
+            self._receipts[receipt.weights_hash] = item
         if len(self._receipts) > 2 * MAX_LAG_COUNT:
             del self._receipts[next(iter(self._receipts))]
         if receipt.base_hash is None and receipt.step >= (self._joined_at_step or 0):
@@ -182,14 +218,20 @@ class BackupTracker:
             self._context.request_poll()
 
     def _advance_step(self, min_step: int) -> None:
-        self._backed_up_step = max(self._backed_up_step, min_step)
+        self._set_step(min_step)
         while update := next(iter(self._updates.values()), None):
             if not self._has_receipts(update.record):
                 return
-            self._backed_up_step = max(self._backed_up_step, update.record.step)
-            del self._updates[update.record.step]
+            self._set_step(update.record.step)
+            self._covered.append(self._updates.pop(update.record.step))
             if self._joined_at_step is None:
                 self._weights_request_count = 0
+
+    def _set_step(self, step: int) -> None:
+        """The first backup after a reset relies on no site that has joined the log."""
+        if not self._backed_up_step and step >= (self._joined_at_step or math.inf):
+            self._joined_at_step = None
+        self._backed_up_step = max(self._backed_up_step, step)
 
     def _has_receipts(self, record: Record) -> bool:
         """Follow the bases of the diffs, since a certificate can overtake the records before it."""

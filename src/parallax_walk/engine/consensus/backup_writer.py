@@ -57,6 +57,7 @@ class BackupWriter:
         self._unconfirmed: deque[Record] = deque(maxlen=MAX_UNCONFIRMED_COUNT)
         self._last_receipt: tuple[int | None, float] = None, -math.inf
         replica.add_witness_listener(self._store_rows)
+        replica.add_commit_listener(self._report_former_log)
         context.network.subscribe(DiffBackupRequest, self._receive_diff_request)
         context.network.subscribe(WeightsBackupRequest, self._receive_weights_request)
 
@@ -141,6 +142,17 @@ class BackupWriter:
             self._replica.add_label(create_label(record, record))
             self._weights.files.save(entry, as_snapshot=True)
         return None
+
+    def _report_former_log(self, records: list[Record]) -> None:
+        """An acceptor that leaves is a backup of its term, which spares the next one a download."""
+        site = self._context.site
+        for record in records:
+            has_left = record.closes_term and site not in dict(record.child_acceptors)
+            if has_left and site in dict(record.acceptors) and self._log.is_following:
+                coordinator = self._coordinator.find_coordinator()
+                if coordinator is not None and self._weights.is_stored(record.weights_hash):
+                    message = BackupStored(record.step, record.weights_hash, None)
+                    self._context.network.send(coordinator, message)
 
     def _store_rows(self, witnessed: list[Record]) -> None:
         """A record enters the ledger only once it is shown to be final."""

@@ -54,7 +54,7 @@ class WeightsBackupRequest(Message, frozen=True, tag=76):
 
 
 class BackupStored(Message, frozen=True, tag=77):
-    """The sender's disk has the diff from `base_hash` to these weights, or else a snapshot."""
+    """The sender's disk has the diff from `base_hash` to these weights, or else all of them."""
 
     step: int
     weights_hash: bytes
