@@ -63,21 +63,40 @@ def test_as_many_rollbacks_as_the_limit_lose_saves_unless_they_are_guarded(site_
     roll_back_shared_members(site_count, limit, GUARDED).expect_pause()
 
 
-@pytest.mark.parametrize("site_count", [12, 16])
-def test_one_reachable_disk_that_has_the_saves_outweighs_images_of_all_others(site_count):
+def find_receiver_that_exposes(simulation, image_count):
+    """Return the site of the newest save, once its certificate has so many other sites' votes."""
+    for _ in range(100):
+        simulation.wait_for_saves(1)
+        site = next(reversed(simulation.checker.saved.values())).next_holder.site
+        states = simulation.hosts[site].engine.replica.writer.list_states()
+        voters = [{vote.site for vote in item.committed.certificate.votes} for item in states]
+        if all(len(item - {site}) == image_count for item in voters):
+            return site
+    raise AssertionError(f"no receiver's certificate exposes image_count={image_count} images")
+
+
+@pytest.mark.parametrize(("site_count", "exposed_count"), [(12, 3), (12, 4), (16, 4)])
+def test_one_reachable_disk_that_has_the_saves_outweighs_images_of_all_others(
+    site_count, exposed_count
+):
     simulation = ScriptedSimulation(site_count)
     images = simulation.create_backups()
-    simulation.wait_for_saves(8)
-    intact = next(reversed(simulation.checker.saved.values())).next_holder.site
+    simulation.wait_for_saves(7)
+    intact = find_receiver_that_exposes(simulation, exposed_count)
     simulation.cut_power(simulation.sites)
     simulation.restore_sites(simulation.list_others([intact]), images, UNGUARDED)
     simulation.machines[intact].disk_slowdown = 30
     simulation.start_sites(simulation.sites)
-    # Its certificate can expose four images. Of 12 members, the rest are no replacement quorum.
-    if site_count == 12:
-        simulation.expect_no_loss()
+    if site_count - exposed_count < get_answer_count(site_count):
+        assert not simulation.expect_recovery()
     else:
-        simulation.expect_resumption()
+        simulation.wait_for_saves(3, timeout_s=30)
+        assert simulation.manifest.generation == 0
+    assert simulation.event_counts["restore_detected"] == exposed_count
+    assert not simulation.checker.exemption_count
+    assert all(
+        map(simulation.checker.history.newest.has_retained, simulation.checker.saved.values())
+    )
 
 
 def restore_every_disk(guarded_count):
