@@ -142,16 +142,67 @@ run, 90 GB of the host's memory were written once, because the first run on a fr
 | version: staged, last site stored it, published, at s | | 122, 146 to 150, 156 to 160 | |
 
 The target is missed over these short runs. The second half reaches about 90% although it holds the version, so the loss
-is in the first half: 85.0, 85.6 and 88.1%. Its cause was not found. The first version costs the host about 450
+is in the first half: 85.0, 85.6 and 88.1%. [The start of the walk](token-hop.md#depth-0) was examined afterwards. The first version costs the host about 450
 core-seconds: 48 evaluations of 8 to 10 s each, and a conversion at every site. All reads were answered.
+
+### The default depth, from step 0
+
+`consortium-private` with `--lookahead-depth auto`, 185 s for `2df3b7c2`. Release 0.5.0 ran for only 40 s, in which its
+`auto` reached 101, 107 and 109% of the ceiling. The first two runs were killed at a limit of 285 s while they
+checked their history, so they have no report, and nothing is known about their violations or reads.
+
+| `2df3b7c2` | Run 1 | Run 2 | Run 3 | target |
+|---|---|---|---|---|
+| CPU wait, s | 66 | 32 | 55 | |
+| share of the ceiling, whole run and second half, % | 510, 567 | 540, 576 | 715, 884 | 1,000 |
+| updates a second from 120 to 140 s | 17.3 | 16.5 | 18.4 | |
+| from 140 to 160 s, and from 160 to 180 s | 4.9, 0.1 | 5.4, 0 | 7.9, 15.8 | |
+| core-seconds per update | 2.6 | 2.4 | 1.8 | 1.5 |
+| bytes per update, MB | | | 9.1 | 12 |
+| version: staged, published, at s | 133, never | 133, never | 134, 183 | |
+| `fetch_timed_out` events | 253 | 135 | 0 | |
+
+In two runs the walk stopped while the first version spread, with all 32 cores busy and links that failed their
+handshakes. The third had no violation and dropped no visit. It answered all reads, with a median of 0.16 s and a p99 of 1.2 s. Its
+rate was still rising with the depth. Checkpoints took 4.9 MB per update and staged diffs 2.1 MB. Nodes took 1.11
+core-seconds, trainers 0.36, inference and evaluation 0.20, and proxies 0.13. In the second half a slot took 61 ms: 17 ms
+for the token's path, 6 ms of waiting for a result and 22 ms until the proposal.
+
+### Short visits at depth 128
+
+`consortium-private`, 185 s for `cfc375ef`, and 40 s at depth 24 for 0.5.0.
+
+| | 0.5.0 | `cfc375ef` | target |
+|---|---|---|---|
+| CPU wait, s | 63, 7, 16 | 7, 59, 6 | |
+| updates a second | 6.1, 6.1, 6.2 | 1.2, 1.1, 19.4 | 25 |
+| the same, second half | 6.6, 6.6, 7.2 | 0, 0, 20.7 | |
+| bytes per update, MB | 25.5, 24.3, 24.3 | 45.3, 46.7, 6.7 | 7 |
+| core-seconds per update | 4.7, 4.7, 4.7 | 26, 29, 1.44 | 1 |
+| read median, s | 0.41, 0.43, 0.48 | 1.4, 1.3, 0.28 | |
+| read p99, s | 2.2, 2.1, 2.3 | 10.5, 10.5, 3.1 | 0.5 |
+| reads answered, % | 100, 100, 100 | 55, 49, 100 | |
+| dropped visits, % | | not computed, 2.9, 0 | 1 |
+
+No run had a violation. In the first two the walk stopped for good within 40 s, before any version. Nodes took 29 cores,
+and advertisements were the commonest frame by a factor of 4 to 6. So a version was only one trigger of
+[this overload](bugs/advertisement-overload.md), which was addressed after both series.
+
+The third run held 27 to 28 cores, and saved 8, 17, 25, 23, 20, 20, 24, 13 and 25 updates a second in each 20 s. Nodes took
+0.93 core-seconds per update and trainers 0.38. The median node took 2.4% of a core, which makes 14 cores for 600, and
+advertisements were the commonest frame here too. A slot took 42 ms. The tail of the reads is now the wait for the version's
+confirmation, with a p99 of 2.6 s, while the first token had one of 0.55 s. Why the confirmation waits was not examined.
+
+That run staged no version, although one was due at 120 s. The walk's clock is the likely cause. Under lookahead a site
+sees no earlier record, so a hop adds only its declared delay and the holder's time, and the waits in queues are lost.
+The first version was staged at 122 s at depth 0, and at 133 s under `auto`. This is not fixed.
 
 ## What remains
 
-1. The token's slot: 100 ms against the 57 that 200 sites need, and 62 ms against the 40 that 25 updates a second
-   need. The path has not been split into link delay, scheduling and computation at this size, and the
-   18 to 38 ms before the proposal are unexplained. A run on separate machines would show how much is due to the shared host.
-2. One run of three was far worse in each series. It was always the first on a fresh host, and the one with the most
-   CPU wait.
-3. The latency of reads, and the bytes of checkpoints that go to one or two sites.
+1. CPU time: 1.4 core-seconds per update cap this host near 20 updates a second. Half of it is at nodes that are far from the token.
+2. The walk's clock, which delays versions on a saturated host.
+3. The wait for a quorum's confirmation of a read at full rate.
+4. The 48 evaluations of a version. With the large adapter they need [more cores than one host has](read-latency.md#the-large-adapter).
 
-Not measured at this size: depth 0, faults, short visits after `7a35fb49`, and runs long enough to publish a version.
+Only more machines can show the rate of 2,000 sites, the large adapter at its full depth, and the token's greatest rate.
+The large adapter was not run on 600 nodes at any depth.

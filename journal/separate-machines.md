@@ -110,3 +110,60 @@ One run each without lookahead, by the method of [the manual](../docs/scale.md).
 
 One machine of the larger run failed after about 850 s, and the walk went on without a regeneration. Its column
 covers the 1,869 handoffs between the other machines, and counts the reads that were sent to the failed sites.
+
+## 600 and 2,000 sites before release 0.5.0
+
+Virtual machines with 8 AMD EPYC cores and 32 GiB each, whose speed differs by up to a factor of two. Their traffic
+is tunneled, which adds 2 to 4 ms to a round trip and uses their cores. No run had a violation.
+
+    python -m benchmarks.handoff.create_scenario --sites 2000 --adapter-mb 16 --train-ms 500 --private \
+        --publish-interval-s 120 > 2000.json
+    parallax multihost prepare 2000.json prepared     # then `run` and `merge`, as in docs/testbed.md
+
+One more machine runs the readers. Each column is one run, with the default privacy, a 16 MB adapter
+and 500 ms visits. The 600 sites are those of `consortium-private.json`.
+
+### With lookahead
+
+The runs at depth 16 stand for a walk in which `auto` has reached that depth. They differ from the
+defaults by `--lookahead-depth 16 --walk region_mixing=local`, and used the same machines. They are at `2725543`,
+before the private step had its preconditioner.
+
+| | 600 sites | 2,000 sites |
+|---|---|---|
+| machines, sites on each | 12, 50 | 12, 167 |
+| measured time, complete rounds | 133 s, 3 | 216 s, 1 |
+| **saved updates a second** | **14.5** | **10.3** |
+| share of the ceiling | 883% | 630% |
+| bytes on all links per update | 19.6 MB | 37.5 MB |
+| core-seconds per update, with idle nodes and without trainers | 1.7 | 4.3 |
+| versions published, worst time to all sites | none | 1, 36 s |
+| reads: answered, p99 | all, 389 ms | all, 1.05 s |
+| median node: share of a core, PSS | 2.4%, 44 MB | 1.6%, 37 MB |
+| host CPU: mean, busiest machine | 39%, 47% | 59%, 76% |
+
+- **2,000 sites kept 71% of the rate of 600,** and 74% before the first version spread. A holder needed
+  51 ms instead of 14 ms to send its diff. Its planning has since fallen from 21 to 9 ms in one process, and the run was not
+  repeated. The machines were also busier, and most of the run was the first round, in which each site
+  measures its own speed.
+- **Traffic per update grows with the sites,** because every site fetches every version, and because seven
+  acceptors are farther from the sites of 20 regions than from those of six.
+
+### Without lookahead
+
+| | 600 sites, `region_mixing=skewed` |
+|---|---|
+| commit | near `2b70f4a` |
+| machines, sites on each | 5, 120 |
+| measured time, complete rounds | 174 s, 0 |
+| **share of the ceiling** | **89.7%** |
+| overhead per handoff: median, mean | 71, 70 ms |
+| bound from the links per handoff | 38 ms |
+| bytes on all links per update | 20.5 MB |
+| publication to all sites, worst | 16 s |
+| reads: answered, p99 | all, 377 ms |
+| host CPU: mean, busiest machine | 30%, 38% |
+
+The bound is one transfer of the diff and the delay of each handoff's path. Without lookahead, 2,000 sites were
+[last measured](#600-and-2000-sites-with-release-030) with release 0.3.0, whose route
+changed region less often.
