@@ -150,7 +150,8 @@ class Distributor:
                 continue
             # The turns from the head to the record whose weights would suit the site.
             remaining = distance + tail_slot - head.slot - timing.checkpoint_distance
-            if not distance and tail_slot == head.slot:
+            # A site that should have started does not wait for the rest of its cohort.
+            if distance + tail_slot - head.slot <= (timing.tail_distance or 0):
                 remaining = min(remaining, -timing.cohort_size)
             cohorts[timing.cohort, timing.cohort_size].append((item, remaining))
         for (_, size), members in cohorts.items():
