@@ -118,7 +118,9 @@ class FuzzedNetwork:
         network.send(peer, messages.Resign([b"unknown"]))
         network.send(peer, GapRequest(record.slot, record.slot + 1))
         network.send(peer, StoredDiffRequest(record.weights_hash))
-        network.send(peer, DiffBackupRequest(simulation.checker.chosen[record.slot - 1], record))
+        network.send(
+            peer, DiffBackupRequest(simulation.checker.chosen[record.slot - 1], record, record.hash)
+        )
         network.send(peer, WeightsBackupRequest(simulation.hosts[site].engine.replica.committed))
         simulation.loop.run_for(1)
 

@@ -125,7 +125,7 @@ class BackupTracker:
             if diff := self._pool.get_diff(diff_hash):
                 priorities = dict.fromkeys(sites, ACCEPTOR_PRIORITY)
                 self._pool.send_diff(diff_hash, diff.blob, priorities, needs_receipt=False)
-        context.network.multicast(sites, DiffBackupRequest(parent, record))
+        context.network.multicast(sites, DiffBackupRequest(parent, record, record.hash))
         update.waiting_since, update.request_count = now, update.request_count + 1
 
     def _request_weights(self) -> None:

@@ -182,7 +182,8 @@ class BackupWriter:
 
     def _receive_diff_request(self, origin: int, request: DiffBackupRequest) -> None:
         parent, record = request.parent, request.record
-        if record.parent_hash == parent.hash and self._add_record(record):
+        is_intact = record.hash == request.record_hash and record.parent_hash == parent.hash
+        if is_intact and self._add_record(record):
             self._log.observe_records([parent, record])
             # The row at the end of a term needs its certificate.
             if not record.closes_term:

@@ -45,6 +45,8 @@ class DiffBackupRequest(Message, frozen=True, tag=75):
 
     parent: Record
     record: Record
+    # The record becomes a ledger row, and no child's parent hash would show that it is damaged.
+    record_hash: bytes
 
 
 class WeightsBackupRequest(Message, frozen=True, tag=76):
