@@ -97,7 +97,9 @@ def test_other_election_in_the_anchor_slot_raises_the_alarm(monkeypatch, keeps_w
     simulation.loop.run_for(5)
     assert simulation.hosts[witness].engine.replica.anchor == anchor
 
-    chosen, abandoned = (witness, others[0]) if keeps_witness_history else (others[0], witness)
+    # `recover` refuses a site whose ledger is a prefix of another's in the same history.
+    newest = max(others, key=lambda site: simulation.hosts[site].engine.replica.anchor.slot)
+    chosen, abandoned = (witness, newest) if keeps_witness_history else (newest, witness)
     kept_versions = list_versions(simulation, chosen)
     abandoned_versions = list_versions(simulation, abandoned) - kept_versions
     abandoned_hashes = list_stored_hashes(simulation, [abandoned])
