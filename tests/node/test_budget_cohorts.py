@@ -74,6 +74,14 @@ def test_patients_do_not_join_a_cohort_that_has_spent_its_share_of_the_run(hospi
     assert site.spend_budget() == names
 
 
+def test_patients_join_during_the_first_half_of_a_later_run(hospital, monkeypatch):
+    names, site = admit_patients(hospital, 4), Enrolment(hospital)
+    assert site.release_result() == names
+    monkeypatch.setattr(cohort_site, "SETTINGS", PrivacySettings(run_id=7, budget_share=0.6))
+    names |= admit_patients(hospital)
+    assert site.release_result() == names
+
+
 def test_large_import_does_not_wait_for_a_small_cohort(hospital, site):
     admit_patients(hospital)
     assert site.release_result(share=0.6)
@@ -367,6 +375,18 @@ def test_two_shared_texts_retire_a_number_in_any_order_of_imports(hospital, site
     extra_row = ("mrn-person-0", "e", "person-0 consultation")
     for batch in ([extra_row, *own_rows], *([row] for row in rows)):
         hospital.import_rows([("mrn", "note_id", "text"), *batch], *ONLY_TRAINING)
+    names = admit_patients(hospital)
+    assert site.spend_budget() == names
+
+
+def test_linked_numbers_count_their_shared_texts_together(hospital, site):
+    header = ("mrn", "note_id", "text")
+    numbers = ("mrn-person-0", "x", "y")
+    rows = [(item, f"{item}{i}", f"person-0 stay {item}{i}") for item in numbers for i in range(2)]
+    hospital.import_rows([header, *rows], *ONLY_TRAINING)
+    run_data_command("link", hospital.notes, "x", "y")
+    rows = [("x", "x9", "person-0 visit 0"), ("y", "y9", "person-0 visit 1")]
+    hospital.import_rows([header, *rows], *ONLY_TRAINING)
     names = admit_patients(hospital)
     assert site.spend_budget() == names
 

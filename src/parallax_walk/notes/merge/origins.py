@@ -14,19 +14,24 @@ UNION ALL SELECT substr(value, 1, {DIGEST_BYTES}), substr(value, {DIGEST_BYTES +
 FROM withdrawal_entries WHERE kind = '{Kind.SAME_PATIENT}'"""
 # A text that more record numbers have had is a template.
 _MAX_HOLDER_COUNT = 5
-# Two numbers that have ever had two equal texts, or one if either has at most two notes. It reads
-# all texts, so that the order and batching of the imports do not matter.
+# The numbers of two patients who have ever had two equal texts, or one if either has at most two
+# notes. It reads all texts, so that the order and batching of the imports do not matter.
 _SELECT_NUMBERS_WITH_SHARED_TEXTS = f"""
 WITH holders AS (
     SELECT text_digest, patient FROM heads WHERE patient != x'' AND text_digest != x''
     UNION ALL SELECT text_digest, patient FROM history WHERE patient != x'' AND text_digest != x''),
-shared AS (SELECT DISTINCT * FROM holders WHERE text_digest IN (
-    SELECT text_digest FROM holders GROUP BY 1
-    HAVING count(DISTINCT patient) BETWEEN 2 AND {_MAX_HOLDER_COUNT}))
-SELECT first.patient, second.patient FROM shared AS first JOIN shared AS second USING (text_digest)
-WHERE first.patient < second.patient GROUP BY 1, 2
-HAVING count(*) > 1 OR EXISTS (SELECT 1 FROM units WHERE digest IN (first.patient, second.patient)
-    AND (SELECT count(*) FROM notes WHERE unit_id = coalesce(successor_id, units.unit_id)) <= 2)"""
+shared AS (SELECT DISTINCT text_digest, patient, coalesce(successor_id, unit_id) AS survivor_id
+    FROM holders CROSS JOIN units ON digest = patient WHERE text_digest IN (
+        SELECT text_digest FROM holders GROUP BY 1
+        HAVING count(DISTINCT patient) BETWEEN 2 AND {_MAX_HOLDER_COUNT})),
+matches AS (SELECT text_digest, first.patient, second.patient AS other,
+        first.survivor_id, second.survivor_id AS other_id
+    FROM shared AS first JOIN shared AS second USING (text_digest)
+    WHERE first.survivor_id < second.survivor_id)
+SELECT DISTINCT patient, other FROM matches WHERE (survivor_id, other_id) IN (
+    SELECT survivor_id, other_id FROM matches GROUP BY 1, 2 HAVING count(DISTINCT text_digest) > 1
+        OR (SELECT count(*) FROM notes WHERE unit_id = survivor_id) <= 2
+        OR (SELECT count(*) FROM notes WHERE unit_id = other_id) <= 2)"""
 _MARK_OLD_UNITS = (
     # A patient with a text that is also stored without a patient.
     """REPLACE INTO origins SELECT unit_id, 0 FROM notes WHERE patient != x'' AND text_digest IN (

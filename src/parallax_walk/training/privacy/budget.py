@@ -143,8 +143,11 @@ class PrivacyBudget:
                 except PrivacyBudgetError:
                     share = 1.0
                 view = self.cohorts.read_view(cohort := history.cohort)
-                successor = advance_cohort(cohort, view, share, any(costs), settings.budget_share)
-                history.merge_cohort(successor)
+                # The copy keeps this from storing the start of a run that has not begun.
+                copy = replace(history, run_starts=dict(history.run_starts))
+                run = record_run_start(copy, settings, "training", share, visit_count)
+                middle = (run.start_share + run.end_share) / 2
+                history.merge_cohort(advance_cohort(cohort, view, share, any(costs), middle))
             if history.cohort == cohort:
                 return view
 

@@ -78,12 +78,12 @@ def _create_view(store: NoteStore, cohort: Cohort) -> CohortView:
 
 
 def advance_cohort(
-    cohort: Cohort, view: CohortView, spent_share: float, is_used: bool, run_share: float
+    cohort: Cohort, view: CohortView, spent_share: float, is_used: bool, joining_share: float
 ) -> Cohort:
     """Return the next state of `cohort`, which `view` shows. A release needs the final state.
 
     `spent_share` is 1 if it allows no further step. `is_used` is whether either split has a cost.
-    `run_share` is `training.privacy.budget_share`, at which a site may stop for good.
+    `joining_share` is the middle of the current run's range, at whose end a site stops.
     """
     status, last_id = view.status, view.last_import_id
     if not view.imports:
@@ -97,7 +97,7 @@ def advance_cohort(
         # If nothing is sampled, the newer store can still be put back.
         is_sampled = not cohort.number or cohort.start_import_id in view.imports
         return change_cohort(cohort, UNKNOWN_IMPORT_ID) if is_sampled else cohort
-    if spent_share < MAX_JOINING_SHARE * run_share:
+    if spent_share < min(MAX_JOINING_SHARE, joining_share):
         return change_cohort(cohort, last_id)
     min_count = EARLY_END_FACTOR * status.eligible_count if spent_share < FINAL_SHARE else 0
     if status.waiting_count < max(MIN_COHORT_SIZE, min_count):
