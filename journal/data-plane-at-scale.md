@@ -197,10 +197,36 @@ That run staged no version, although one was due at 120 s. The walk's clock is t
 sees no earlier record, so a hop adds only its declared delay and the holder's time, and the waits in queues are lost.
 The first version was staged at 122 s at depth 0, and at 133 s under `auto`. This is not fixed.
 
+### Long visits at depth 320
+
+`fleet-long-visits`, 190 s for `67933dd0`, which limits advertisements. Release 0.5.0 ran for 50 s at depth 24, which is
+too short for the 24 sites that it reached above.
+
+| | 0.5.0 | `67933dd0` | target |
+|---|---|---|---|
+| CPU wait, s | 15, 28, 5 | 34, 17, 336 | |
+| sites computing, second half | 20, 20, 19 | 217, 229, 203 | 200 |
+| sites computing, whole run | 17, 17, 17 | 157, 177, 144 | |
+| updates a second, second half | 1.7, 1.7, 1.7 | 19.0, 20.5, 17.8 | |
+| slot, second half, ms | | 51, 48, 55 | |
+| bytes per update, MB | 22.3, 23.0, 22.4 | 6.0, 5.2, 6.0 | |
+| core-seconds per update, second half | 7.3, 7.3, 7.6 | 1.42, 1.38, 1.57 | |
+| memory, GB | 28, 28, 28 | 94, 83, 89 | |
+| read median, s | 0.11, 0.12, 0.11 | 0.24, 0.23, 0.40 | |
+| read p99, s | 0.69, 0.70, 0.64 | 1.9, 1.2, 2.1 | |
+| reads answered, % | 100, 100, 100 | 99.2, 99.7, 100 | |
+| `fetch_timed_out` events | 0, 0, 0 | 135, 137, 115 | |
+| version staged, at s | | 171, 161, not by 190 | 120 |
+
+No run had a violation, dropped a visit or stopped. The second half has 200 sites, but **no run published a version**, which the
+target requires. The first two kept 18.5 and 20.6 updates a second from 160 to 180 s, when their version had begun to spread.
+The host was at 27 to 28 cores, and results waited 3 to 5 s for the token. The 21 reads without an answer had status 503.
+Their cause was not captured, nor was that of the fetch timeouts.
+
 ## What remains
 
-1. CPU time: 1.4 core-seconds per update cap this host near 20 updates a second. Half of it is at nodes that are far from the token.
-2. The walk's clock, which delays versions on a saturated host.
+1. CPU time: 1.4 core-seconds per update cap this host near 20 updates a second. About two thirds of it are the nodes'.
+2. The walk's clock, which delays versions on a saturated host. No run here at a fixed depth above 0 published one.
 3. The wait for a quorum's confirmation of a read at full rate.
 4. The 48 evaluations of a version. With the large adapter they need [more cores than one host has](read-latency.md#the-large-adapter).
 
