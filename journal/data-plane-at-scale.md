@@ -223,9 +223,21 @@ target requires. The first two kept 18.5 and 20.6 updates a second from 160 to 1
 The host was at 27 to 28 cores, and results waited 3 to 5 s for the token. The 21 reads without an answer had status 503.
 Their cause was not captured, nor was that of the fetch timeouts.
 
+### The default depth, after the limit on advertisements
+
+One run of `6e68e2cb`, `consortium-private` under default settings for 240 s. It had no baseline, and ran on another
+host, with 32 Intel Xeon cores, beside a few small tests. So it does not compare with the series above.
+
+- It reached 1,200% of the ceiling, and 1,610% in the second half. That is 20 and 26.6 updates a second.
+- In each 20 s it saved 4, 10, 12, 15, 18, 22, 25, 21, 25, 28, 30 and 30 updates a second.
+- An update took 7.9 MB and 1.06 core-seconds. In the second half a slot took 33 ms.
+- The version was staged at 130 s and published at 196 s. The walk did not stop.
+- Of 2,394 reads, 6 were refused with status 503. The median was 0.12 s and the p99 0.54 s.
+- It had no violation and no dropped visit, and 123 `fetch_timed_out` events.
+
 ## What remains
 
-1. CPU time: 1.4 core-seconds per update cap this host near 20 updates a second. About two thirds of it are the nodes'.
+1. CPU time: 1.4 core-seconds per update cap the AMD host near 20 updates a second. About two thirds of it are the nodes'.
 2. The walk's clock, which delays versions on a saturated host. No run here at a fixed depth above 0 published one.
 3. The wait for a quorum's confirmation of a read at full rate.
 4. The 48 evaluations of a version. With the large adapter they need [more cores than one host has](read-latency.md#the-large-adapter).
