@@ -89,3 +89,11 @@ def test_missing_hashes_can_be_added_to_a_manifest(tmp_path):
         check_successor(earlier, replace(manifest, serial=2, model=spec))
         with pytest.raises(ConfigurationError, match="changes the model"):
             check_successor(replace(manifest, model=spec), replace(earlier, serial=2))
+
+
+def test_directory_of_the_previous_model_names_where_the_next_one_belongs(tmp_path):
+    spec = pin_model(save_model(tmp_path / "source", "llama")).spec
+    spec = replace(spec, name="publisher/second")
+    previous = save_model(tmp_path / "models", "gpt_neox")
+    with pytest.raises(ConfigurationError, match=f"publisher/second to {previous}/second$"):
+        AdapterModel(spec, WorkerConfig(model_directory=str(previous)))

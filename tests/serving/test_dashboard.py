@@ -229,6 +229,12 @@ class TestPage:
         expect(page.locator("#figures div").filter(has_text="Holder")).to_contain_text("s041")
         assert page.evaluate(LIST_CLIPPED_ELEMENTS) == []
 
+    def test_names_the_run_and_its_model(self, start_server, page):
+        backend = FakeBackend()
+        backend.status_changes = {"run": 2, "base_model": "publisher/second"}
+        page.goto(start_server(backend).url)
+        expect(page.locator("#subtitle")).to_contain_text("run 2, on publisher/second")
+
     def test_names_a_rate_limit(self, start_server, page):
         page.goto(start_server(max_requests_per_s=0.0001).url)
         expect(page.locator("#walk-state")).to_have_text("Rate limited")

@@ -3,7 +3,7 @@
 from parallax_walk.cli import api_options as options
 from parallax_walk.status import NodeStatus
 
-MAX_LISTED_SITE_COUNT = 12
+MAX_LISTED_SITE_COUNT, NEXT_SITE_COUNT = 12, 5
 ISOLATION_HINT = (
     "this site has no link, so the walk may be running elsewhere; run `parallax doctor`"
 )
@@ -61,6 +61,8 @@ def format_status(status: NodeStatus) -> str:
     expiry = status.certificate_expiry
     validity = f"valid until {expiry:%Y-%m-%d}" if expiry else ""
     neighbor_count = len(status.live_neighbors) + len(status.down_neighbors)
+    # The route of a small consortium spans several rounds.
+    next_sites = [site for site in dict.fromkeys(status.route) if site != status.holder]
     rows = {
         "site": f"{status.site_id}, {'caught up' if status.is_caught_up else 'catching up'}",
         "walk": "running" if status.pause_reason is None else f"paused: {status.pause_reason}",
@@ -78,7 +80,7 @@ def format_status(status: NodeStatus) -> str:
         "ledger": f"slot {status.slot}, epoch {status.epoch}, generation {status.generation}",
         "last commit": f"learned {status.commit_age_s:.1f} s ago",
         "holder": status.holder or "none",
-        "next sites": ", ".join(site for site in status.route[:6] if site != status.holder),
+        "next sites": ", ".join(next_sites[:NEXT_SITE_COUNT]),
         "acceptors": format_sites(status.acceptors),
         "reachable": f"{status.reachable_count} of {status.member_count} sites",
         "neighbors": f"{len(status.live_neighbors)} of {neighbor_count} connected",

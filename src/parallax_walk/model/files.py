@@ -154,7 +154,7 @@ def compute_file_hashes(directory: Path, other_names: Iterable[str] = ()) -> dic
     return {path.name: blake3().update_mmap(path).hexdigest() for path in paths}
 
 
-def verify_file_hashes(directory: Path, expected: dict[str, str]) -> None:
+def verify_file_hashes(directory: Path, expected: dict[str, str], remedy: str = "") -> None:
     """Raise a ConfigurationError that names each missing, additional or different file."""
     actual = compute_file_hashes(directory, expected)
     differences = [f"{name} is missing" for name in expected if name not in actual]
@@ -165,6 +165,8 @@ def verify_file_hashes(directory: Path, expected: dict[str, str]) -> None:
             differences.append(f"{name} has hash {digest[:12]}, expected {expected[name][:12]}")
     if not expected.keys() >= set(_list_shard_names(directory)):
         differences.append(PINNING_ADVICE)
+    elif differences and remedy:
+        differences.append(remedy)
     if differences:
         raise ConfigurationError(
             f"the base model in {directory} differs from the manifest: {'; '.join(differences)}"

@@ -189,7 +189,10 @@ def load_pretrained_model(
     spec: ModelSpec, model_directory: str | None, device: torch.device
 ) -> tuple[Any, PretrainedTokenizer]:
     directory = find_model_directory(spec, model_directory)
-    verify_file_hashes(directory, spec.file_hashes)
+    remedy = ""
+    if model_directory is not None:
+        remedy = f"copy the files of {spec.name} to {Path(model_directory, Path(spec.name).name)}"
+    verify_file_hashes(directory, spec.file_hashes, remedy)
     return load_checkpoint(spec, directory, device)
 
 

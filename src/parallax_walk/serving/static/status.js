@@ -82,7 +82,9 @@ export function showWalkState(label, alerts) {
 
 // `failure` is the label and the explanation of a page that is out of date.
 export function showStatus(status, network, versions, failure) {
-  setText(getElement("subtitle"), `${network.name} · ${network.base_model} · seen from ${status.site_id}`);
+  // The manifest names the next run's model before that run starts.
+  const run = status.base_model ? `run ${status.run}, on ${status.base_model}` : network.base_model;
+  setText(getElement("subtitle"), `${network.name} · ${run} · seen from ${status.site_id}`);
   const [label, ...alerts] = failure ?? describeWalk(status);
   showWalkState(label, [...alerts, ...listAlarms(status)]);
   const best = versions.find((version) => version.is_best);

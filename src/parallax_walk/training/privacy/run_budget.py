@@ -21,7 +21,8 @@ class RunBudget(NamedTuple):
     def create_error(self) -> PrivacyBudgetError:
         return PrivacyBudgetError(
             f"this run's share of the privacy budget is spent, which ends at {self.end_share:.1%}; "
-            "the authority can raise training.privacy.budget_share, or start another run"
+            "the authority can raise training.privacy.budget_share, or start another run. New "
+            "patients wait for that too, unless they are four times the current cohort"
         )
 
 
