@@ -4,7 +4,7 @@ Three cases published a version that nothing vouched for, or waited for no reaso
 
 ## Small private sites
 
-Plain text was judged by a [narrow change](narrow-clip-hid-damage.md), which counts a note only up to 1 and has a fifth of the
+Plain text was judged by a [narrow change](bugs/narrow-clip-hid-damage.md), which counts a note only up to 1 and has a fifth of the
 noise. The full change overruled it only if the two clearly differed. So the noisier a consortium, the more it trusted the estimate that
 cannot see a large rise in a few notes.
 
