@@ -19,6 +19,8 @@ COPY_PRIORITY = LEDGER_PRIORITY - 1
 MIN_WAIT_S = 0.15
 MAX_WAIT_S = 1.8
 MAX_WAITING_REQUEST_COUNT = 64
+# The request of a site that has just started can overtake its advertisement by up to this time.
+ROUTE_TIMEOUT_S = 10.0
 # A redirect costs a round trip, so it replaces only a wait that is longer than this.
 MIN_REDIRECT_WAIT_S = 0.1
 MIN_REDIRECT_UPLINK_RATIO = 2.0
@@ -56,24 +58,37 @@ class WeightServer:
         # The estimated end time of each upload of a version.
         self._version_end_times: list[float] = []
         self._waiting: list[tuple[int, WeightsRequest, float]] = []
+        # The newest request of each site to which no route is known yet, and its timeout.
+        self._unrouted: dict[int, tuple[WeightsRequest, float]] = {}
         # The one request of COPY_PRIORITY for which this site is loading or encoding weights.
         self._copy_request: WeightsRequest | None = None
         context.network.subscribe(WeightsRequest, self._receive_request)
 
     @property
     def is_busy(self) -> bool:
-        return bool(self._waiting)
+        return bool(self._waiting or self._unrouted)
 
     def poll(self) -> None:
+        for origin, (request, expires_at) in list(self._unrouted.items()):
+            if self._context.get_time() > expires_at:
+                del self._unrouted[origin]
+            elif origin in self._context.topology.get_view().reachable:
+                del self._unrouted[origin]
+                self._receive_request(origin, request)
         if self._waiting:
             self._waiting = [item for item in self._waiting if not self._try_answer(*item)]
 
     def _receive_request(self, origin: int, request: WeightsRequest) -> None:
-        if request.priority >= PUBLICATION_PRIORITY and not self._admit_version_upload(origin):
-            self._context.network.send(origin, WeightsMissing(request.request_id))
-        elif len(self._waiting) < MAX_WAITING_REQUEST_COUNT:
-            self._waiting.append((origin, request, self._context.get_time()))
-            self._context.request_poll()
+        context, is_version = self._context, request.priority >= PUBLICATION_PRIORITY
+        if origin not in context.topology.get_view().reachable:
+            self._unrouted[origin] = request, context.get_time() + ROUTE_TIMEOUT_S
+        elif len(self._waiting) >= MAX_WAITING_REQUEST_COUNT or (
+            is_version and not self._admit_version_upload(origin)
+        ):
+            context.network.send(origin, WeightsMissing(request.request_id))
+        else:
+            self._waiting.append((origin, request, context.get_time()))
+            context.request_poll()
 
     def _try_answer(self, origin: int, request: WeightsRequest, received_at: float) -> bool:
         for weights_hash, base_hash in product(request.weights_hashes, request.base_hashes):
@@ -117,7 +132,7 @@ class WeightServer:
         """Count an upload of a version to `origin`, or return False if the limit is reached."""
         context, now = self._context, self._context.get_time()
         view = context.topology.get_view()
-        if origin not in view.reachable or len(view.edges[origin]) < MIN_REFUSED_LINK_COUNT:
+        if len(view.edges[origin]) < MIN_REFUSED_LINK_COUNT:
             return True
         end_times = self._version_end_times = [
             item for item in self._version_end_times if item > now
