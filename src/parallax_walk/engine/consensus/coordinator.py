@@ -53,14 +53,24 @@ class Coordinator:
         self._was_round_transitional = False
         self._wakeup_at = self._requested_at = -math.inf
         self._last_request: object = None
+        # The last result of `find_coordinator`, and its inputs. A manifest also changes the view.
+        self._chosen_site: int | None = None
+        self._chosen_view: object = None
+        self._chosen_chain: object = None
         context.network.subscribe(WeightsKept, self._receive_keeper)
         calls.add_request_listener(self._observe_request)
 
     def find_coordinator(self) -> int | None:
         """Return the first acceptor with the fastest links, preferring those without a fault."""
+        view, chain = self._context.topology.get_view(), self._replica.latest.chain
+        if view is not self._chosen_view or chain is not self._chosen_chain:
+            self._chosen_view, self._chosen_chain = view, chain
+            self._chosen_site = self._choose_coordinator(chain)
+        return self._chosen_site
+
+    def _choose_coordinator(self, chain: Chain) -> int | None:
         topology, get_rate = self._context.topology, self._context.network.get_path_rate
         durable, known = topology.get_view().durable, topology.advertisements
-        chain = self._replica.latest.chain
         is_logged = has_log(self._context, chain)
         return min(
             (site for site, _ in self._replica.anchor.child_acceptors if site in durable),
