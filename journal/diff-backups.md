@@ -29,6 +29,8 @@ A receiver and an author that both stop at the handoff leave the same gap.
   and the receivers take the path that already existed for too few keepers: they store complete weights. No new state is written.
 - **A coordinator needs no handover.** Every log site notes the updates since the last such round. Authors and receivers repeat their receipts to a new coordinator until a round confirms them.
   Asking them was not enough: on 600 overloaded nodes the coordinator moved, had missed records, and saves waited 35 s for complete weights.
+  Repeats were not enough either. A site outside the log learns of a rotation from the next round, so until then it sent receipts and answers to the old coordinator.
+  That round then reported no keepers, and saves on 600 real nodes paused for 2.9 and 3.7 s at two rotations. The old coordinator now forwards the receipts of the last 3 s.
   If a diff stays without a receipt, or the configuration has changed, it has one site store complete weights.
 - **Receipts link by the hashes of their bases.** At first the coordinator matched them with its own records, and took a record that a certificate had overtaken for a gap. On 300 loaded nodes,
   the rounds then reported no keepers for seconds, and a hundred receivers fetched complete weights at once.

@@ -1,12 +1,14 @@
 """Saved updates survive the loss of every log site's disk, through the diffs at other sites."""
 
+from itertools import pairwise
+
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.consensus.backup_tracker import BackupTracker
-from parallax_walk.engine.consensus.coordinator import Coordinator
+from parallax_walk.engine.consensus.coordinator import Coordinator, get_round_interval_s
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
-from parallax_walk.engine.messages import LedgerRequest, WeightsRequest
+from parallax_walk.engine.messages import LedgerRequest, TreeRequest, WeightsRequest
 from parallax_walk.engine.visits import committee
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import find_snapshot_name, parse_blob_name
@@ -206,6 +208,30 @@ def test_saves_need_no_download_of_weights_after_a_rotation(monkeypatch):
     coordinator = simulation.hosts[acceptors[-1]].engine._coordinator
     assert simulation.loop.run_until(lambda: coordinator.has_backup(record), 1)
     monkeypatch.undo()
+    saved = wipe_log_sites(simulation)
+    simulation.expect_resumption()
+    assert not list_lost_steps(simulation, saved)
+
+
+def test_rotation_that_moves_the_coordinator_delays_no_save(monkeypatch):
+    monkeypatch.setattr(
+        Coordinator,
+        "find_coordinator",
+        lambda self: self._replica.anchor.child_acceptors[0].site,
+    )
+    simulation = create_simulation(32, depth=5, link_offsets=(1, 5))
+    traffic, learner = Traffic(simulation), simulation.checker.chosen[-1].learner
+    traffic.is_lost = lambda site, neighbor, message: isinstance(message, WeightsBackupRequest)
+    coordinator, times = simulation.list_acceptors()[0], [simulation.loop.now]
+    simulation.listeners.append(lambda now, site, event, _: event == "saved" and times.append(now))
+    with monkeypatch.context() as patch:
+        patch.setattr(committee, "TERM_DEADLINE_COUNT", 0.01)
+        assert simulation.loop.run_until(lambda: learner in simulation.list_acceptors(), 5)
+    simulation.loop.run_for(3)
+    assert simulation.list_acceptors()[0] != coordinator
+    assert min(message.request.keeper_count for message in traffic.list_messages(TreeRequest))
+    interval_s = get_round_interval_s(simulation.hosts[0].engine.context)
+    assert max(b - a for a, b in pairwise([*times, simulation.loop.now])) < 1.25 * interval_s
     saved = wipe_log_sites(simulation)
     simulation.expect_resumption()
     assert not list_lost_steps(simulation, saved)

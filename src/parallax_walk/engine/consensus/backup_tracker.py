@@ -11,6 +11,8 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import MAX_LAG_COUNT
@@ -29,6 +31,8 @@ MAX_DIFF_WAIT_S = 3.0
 MAX_REQUEST_COUNT = 64
 # The requests are spread over this many of the nearest sites.
 BACKUP_SITE_COUNT = 4
+# Sites learn of a new coordinator from its first round. The old one forwards receipts this recent.
+FORWARDING_TIMEOUT_S = 3.0
 
 
 @dataclass(slots=True)
@@ -62,6 +66,8 @@ class BackupTracker:
         self._covered: deque[_Update] = deque(maxlen=MAX_REQUEST_COUNT)
         # By the hash of their weights, oldest first. A receipt can precede the commit.
         self._receipts: dict[bytes, _Receipt] = {}
+        # The receipts that came from their own sites, each with its time of arrival.
+        self._unforwarded: deque[tuple[float, BackupStored]] = deque(maxlen=MAX_LAG_COUNT)
         self._last_record, self._coordinating_since = replica.anchor, math.inf
         # The step at which a site joined the log, until another has stored weights from then on.
         self._joined_at_step: int | None = None
@@ -84,6 +90,21 @@ class BackupTracker:
         """Note that the coordinator of a witness round has found a backup of `record`."""
         if record.rank[:2] == self._replica.anchor.rank[:2]:
             self._advance_step(record.step)
+
+    @property
+    def has_unforwarded_receipts(self) -> bool:
+        return bool(self._unforwarded)
+
+    def forward_receipts(self, coordinator: int) -> None:
+        """Each receipt is forwarded once, so sites that disagree on `coordinator` form no loop."""
+        if coordinator == self._context.site:
+            return
+        min_time = self._context.get_time() - FORWARDING_TIMEOUT_S
+        self._coordinating_since = math.inf
+        while self._unforwarded:
+            received_at, receipt = self._unforwarded.popleft()
+            if received_at > min_time:
+                self._context.network.send(coordinator, receipt)
 
     def request_backups(self, is_coordinator: bool) -> None:
         """A new coordinator first waits for the receipts that the sites repeat to it."""
@@ -162,6 +183,7 @@ class BackupTracker:
             self._updates.clear()
             self._covered.clear()
             self._receipts.clear()
+            self._unforwarded.clear()
             self._left_at_steps.clear()
         elif left := dict(parent.child_acceptors).keys() - dict(last.child_acceptors):
             self._left_at_steps = dict.fromkeys(left, min(self._backed_up_step, parent.step))
@@ -198,6 +220,12 @@ class BackupTracker:
         self._covered.clear()
 
     def _receive_receipt(self, origin: int, receipt: BackupStored) -> None:
+        if receipt.site is None:
+            self._unforwarded.append((self._context.get_time(), replace(receipt, site=origin)))
+            if self._coordinating_since == math.inf:
+                self._context.request_poll()
+        else:
+            origin = receipt.site
         if origin in list_log_sites(self._replica.latest.chain):
             return
         step, known = self._backed_up_step, self._receipts.get(receipt.weights_hash)

@@ -20,6 +20,7 @@ from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.forks import is_on_line
 from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
 from parallax_walk.protocol.inventory import create_label
+from parallax_walk.protocol.messages import Commit
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.saves import get_diff_hash
 
@@ -151,6 +152,8 @@ class BackupWriter:
             if has_left and site in dict(record.acceptors) and self._log.is_following:
                 coordinator = self._coordinator.find_coordinator()
                 if coordinator is not None and self._weights.is_stored(record.weights_hash):
+                    # The receipt of a log site counts only after the commit that removes it.
+                    self._context.network.send(coordinator, Commit(self._replica.committed))
                     message = BackupStored(record.step, record.weights_hash, None)
                     self._context.network.send(coordinator, message)
 

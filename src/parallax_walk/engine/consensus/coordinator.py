@@ -14,10 +14,12 @@ from parallax_walk.engine.messages import KeepWeights, WeightsKept
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.inputs import StartWitnessRound
 from parallax_walk.protocol.messages import ConfirmationRequest, MemberRequest, WitnessRequest
+from parallax_walk.protocol.records import Kind
 from parallax_walk.protocol.saves import WEIGHT_COPY_COUNT
 from parallax_walk.protocol.state import get_remaining_lease_s
 
-# The first round after an election or a term covers few updates, so the next one follows sooner.
+# The first round after an election, a term or a wait that ended in a pass covers few updates or
+# none, so the next one follows sooner.
 TRANSITION_INTERVAL_SHARE = 0.25
 
 
@@ -86,6 +88,8 @@ class Coordinator:
 
     def poll(self, is_read_waiting: bool) -> None:
         replica, state = self._replica, self._replica.state
+        if self._backups.has_unforwarded_receipts and (site := self.find_coordinator()) is not None:
+            self._backups.forward_receipts(site)
         needs_lease = replica.is_acceptor_site or is_read_waiting or state.lease is None
         if not (needs_lease or state.confirmations or self._preparation):
             return
@@ -174,12 +178,14 @@ class Coordinator:
 
     def _observe_request(self, caller: int, request: MemberRequest) -> None:
         if isinstance(request, WitnessRequest):
-            self._round_started_at = self._context.get_time()
-            self._round_weights_hash = request.committed.anchor.weights_hash
-            self._round_keeper_count = request.keeper_count
             record = request.committed.anchor
+            is_empty = record.kind is Kind.PASS and record.weights_hash == self._round_weights_hash
+            self._round_started_at = self._context.get_time()
+            self._round_weights_hash = record.weights_hash
+            self._round_keeper_count = request.keeper_count
             self._was_round_transitional = record.election_id != self._round_election_id or (
-                record.closes_term and record.rank > self._replica.state.witnessed.rank
+                (record.closes_term or is_empty)
+                and record.rank > self._replica.state.witnessed.rank
             )
             self._round_election_id = record.election_id
             if request.keeper_count:

@@ -61,6 +61,8 @@ class BackupStored(Message, frozen=True, tag=77):
     step: int
     weights_hash: bytes
     base_hash: bytes | None
+    # Set by a site that forwards the receipt of `site` to the coordinator.
+    site: int | None = None
 
 
 class StoredDiffRequest(Message, frozen=True, tag=78):
