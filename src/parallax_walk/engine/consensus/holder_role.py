@@ -120,7 +120,7 @@ class HolderRole:
             self._lookahead,
             self._pacer,
             entry,
-            self._clock.take_local_time(entry.record),
+            self._clock.take_parent_time(entry.record),
             self.poll,
         )
         self._heartbeat_at = turn.received_at

@@ -11,6 +11,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher, get_version_fields
 from parallax_walk.engine.versions.runs import get_order_fields
 from parallax_walk.engine.visits.committee import CommitteeFields, plan_committee
+from parallax_walk.engine.visits.walk_clock import ParentTime
 from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
@@ -32,10 +33,12 @@ INTERVAL_SMOOTHING, MAX_INTERVAL_RATIO = 0.05, 20
 
 
 class RecordBuilder:
-    """`parent_time` is the local time at which the walk's time was that of the parent."""
-
     def __init__(
-        self, context: Context, publisher: Publisher, parent_time: float, current_sites: Set[int]
+        self,
+        context: Context,
+        publisher: Publisher,
+        parent_time: ParentTime,
+        current_sites: Set[int],
     ) -> None:
         self._current_sites = current_sites
         self._parent_time = parent_time
@@ -61,6 +64,8 @@ class RecordBuilder:
         # The cost of a path includes penalties for unstable links, which are no time.
         walk_time_ms += round(1000 * (context.network.get_cost_s(receiver, 0) % UNSTABLE_DELAY_S))
         if visit is not None:
+            # The pacing of the budget counts from the last update, so the lag shortens no wait.
+            walk_time_ms += round(1000 * self._parent_time.lag_s)
             interval_ms = walk_time_ms - parent.walk_time_ms
             changes["typical_interval_ms"] = max(
                 _estimate_interval_ms(parent, interval_ms), round(1000 * min_interval_s)
@@ -114,7 +119,8 @@ class RecordBuilder:
         return self._plan_committee(chain, walk).next_acceptors is not None
 
     def _get_walk_time_ms(self, parent: Record) -> int:
-        return parent.walk_time_ms + round(1000 * (self._context.get_time() - self._parent_time))
+        elapsed_s = self._context.get_time() - self._parent_time.local_time
+        return parent.walk_time_ms + round(1000 * elapsed_s)
 
     def _plan_committee(self, chain: Chain, walk: WalkState) -> CommitteeFields:
         publisher, parent = self._publisher, chain.tail

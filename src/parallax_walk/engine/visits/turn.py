@@ -29,6 +29,7 @@ from parallax_walk.engine.visits.pass_time import can_start_in_time
 from parallax_walk.engine.visits.record_builder import RecordBuilder
 from parallax_walk.engine.visits.region_mixing import AgreementMeter
 from parallax_walk.engine.visits.update_job import UpdateJob, check_result
+from parallax_walk.engine.visits.walk_clock import ParentTime
 from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError, WorkerError
@@ -64,7 +65,6 @@ class Turn:
     """Works towards a child of `entry`. Nothing here can break the safety of the protocol.
 
     `on_outcome` is called when a visit ends, so that the handoff need not wait for a poll.
-    `parent_time` is the local time at which the walk's time was that of the parent.
     """
 
     def __init__(
@@ -76,7 +76,7 @@ class Turn:
         lookahead: Lookahead,
         pacer: pacing.Pacer,
         entry: Entry,
-        parent_time: float,
+        parent_time: ParentTime,
         on_outcome: Callable[[], None],
     ) -> None:
         self._context = context
@@ -92,8 +92,8 @@ class Turn:
         self.parent = entry.record
         self._schedule = lookahead.get_schedule(entry)
         self.walk = self._schedule.walk
-        self._parent_time, self.received_at = parent_time, context.get_time()
-        self.delays = DelayMeter(context, self._schedule, self.received_at - parent_time)
+        self._parent_time, self.received_at = parent_time.local_time, context.get_time()
+        self.delays = DelayMeter(context, self._schedule, self.received_at - self._parent_time)
         # A record that ends the turn names this manifest, and its receivers may have no newer one.
         self._members = context.topology.static_view.members
         # Set when the turn cannot produce a child, so that the holder must resign.
@@ -105,7 +105,7 @@ class Turn:
         self._job_started_at = self._version_available_at = self.received_at
         self._has_version_timed_out = False
         self._early_turn = EarlyTurn(
-            context, lookahead, self._schedule, parent_time, self._get_parent_weights
+            context, lookahead, self._schedule, self._parent_time, self._get_parent_weights
         )
         self._requested_at = math.inf
         self._planned_view: NetworkView | None = None
