@@ -33,9 +33,12 @@ class WalkClock:
         record, newest, now = entry.record, self._newest, self._context.get_time()
         if newest is not None and newest.hash == record.hash:
             return
-        # A record states when it will reach its receiver. Only a later one shows that it has.
-        if newest is not None and newest.epoch == record.epoch:
+        if newest is not None and newest.next_holder and newest.epoch == record.epoch:
+            # A record states when it will reach its receiver. Only a later one shows that it has.
             self._add_offset(newest, now)
+        else:
+            # An election measures its own stall, and no time passes without a holder.
+            self._offset_s = -math.inf
         self._newest = record
         if self._context.site not in decode_walk_state(entry.walk_state).route:
             self._reference = None
@@ -47,6 +50,8 @@ class WalkClock:
         now = self._context.get_time()
         (record, seen_at), self._reference = self._reference or (parent, now), None
         local_time = min(now, seen_at + (parent.walk_time_ms - record.walk_time_ms) / 1000)
+        if self._newest is None or self._newest.epoch != parent.epoch:
+            self._offset_s = -math.inf
         return ParentTime(local_time, self._add_offset(parent, local_time))
 
     def _add_offset(self, record: Record, local_time: float) -> float:
