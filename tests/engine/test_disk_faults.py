@@ -219,8 +219,7 @@ SLOW_ROUNDS = pytest.mark.xfail(strict=True, reason="a version waits for rounds 
 
 
 @pytest.mark.parametrize(
-    ("site_count", "delay_s", "min_count"),
-    [(5, 0.7, 24), (5, 4, 20), (4, 1.4, 2), pytest.param(4, 1.4, 3, marks=SLOW_ROUNDS)],
+    ("site_count", "delay_s", "min_count"), [(5, 0.7, 24), (5, 4, 20), (4, 1.4, 2)]
 )
 def test_slow_disk_does_not_hold_up_verdicts(site_count, delay_s, min_count):
     """Of four sites, every certificate and every witness round needs the slow one."""
@@ -230,6 +229,17 @@ def test_slow_disk_does_not_hold_up_verdicts(site_count, delay_s, min_count):
     count = simulation.event_counts["version_published"]
     simulation.loop.run_for(60)
     assert simulation.event_counts["version_published"] >= count + min_count
+
+
+@pytest.mark.parametrize("max_interval_s", [25, pytest.param(20, marks=SLOW_ROUNDS)])
+def test_mean_interval_of_versions_with_a_slow_disk_in_every_quorum(max_interval_s):
+    """The count in a single minute would depend on its phase."""
+    simulation = ScriptedSimulation(4, walk=WalkSettings(publish_interval_s=2.0))
+    delay_writes(simulation, 1, 1.4)
+    simulation.loop.run_for(20)
+    count = simulation.event_counts["version_published"]
+    simulation.loop.run_for(300)
+    assert simulation.event_counts["version_published"] >= count + 300 / max_interval_s
 
 
 def test_election_waits_for_a_slow_disk_that_every_quorum_needs():

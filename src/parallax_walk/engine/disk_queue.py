@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from functools import partial
 from typing import TypeVar
 
 from parallax_walk.engine import timeouts
@@ -41,6 +42,8 @@ class DiskQueue:
         # The duration of the last write, beyond that of its bytes on a slow disk.
         self._write_delay_s = 0.0
         self._batch_callback: Callable[[], None] | None = None
+        # The operations that follow the batch, while that waits for a poll.
+        self._deferred: list[Callable[[], None]] | None = None
 
     @property
     def is_hung(self) -> bool:
@@ -137,11 +140,25 @@ class DiskQueue:
             self._measure_time()
             duration_s, self._running_s = self._running_s, 0.0
             self._pending_count -= 1
-            if batch_callback := self._batch_callback:
-                self._batch_callback = None
-                batch_callback()
+            # The batch goes next, but after the poll that acts on `result`, such as with a vote.
+            is_batch_next = self._batch_callback is not None and self._deferred is None
+            if is_batch_next:
+                self._deferred = []
             callback(result, duration_s)
+            if is_batch_next:
+                self._host.clock.call_later(0, self._start_batch_first)
 
         self._measure_time()
         self._pending_count += 1
-        self._host.disk.run_io(function, finish_operation)
+        if self._deferred is None:
+            self._host.disk.run_io(function, finish_operation)
+        else:
+            self._deferred.append(partial(self._host.disk.run_io, function, finish_operation))
+
+    def _start_batch_first(self) -> None:
+        deferred, self._deferred = self._deferred or [], None
+        if callback := self._batch_callback:
+            self._batch_callback = None
+            callback()
+        for submit in deferred:
+            submit()
