@@ -20,10 +20,10 @@ from parallax_walk.workers.messages import (
     Started,
     get_pid_namespace,
 )
+from parallax_walk.workers.priority import INFERENCE_NICENESS
 from parallax_walk.workers.trainer_worker import TrainerWorker
 from parallax_walk.workers.weight_buffer import WeightBuffer
 
-_INFERENCE_NICENESS = 10
 # Forked workers share a machine, where the batch work of many sites must not starve a site's reads.
 # That work also gives up any priority above the default. See journal/read-latency.md.
 _FORKED_INFERENCE_NICENESS, _FORKED_BATCH_NICENESS = 1, 6
@@ -47,7 +47,7 @@ def serve_connection(
     try:
         ctypes.CDLL(None).prctl(_PR_SET_NAME, hello.role.encode())
         if hello.role == "inference":
-            os.nice(_INFERENCE_NICENESS if preloaded is None else _FORKED_INFERENCE_NICENESS)
+            os.nice(INFERENCE_NICENESS if preloaded is None else _FORKED_INFERENCE_NICENESS)
         elif preloaded is not None and not is_reused:
             os.nice(max(_FORKED_BATCH_NICENESS, -os.nice(0)))
         model = _get_model(hello, preloaded)

@@ -43,6 +43,7 @@ from parallax_walk.workers.messages import (
     Train,
     Trained,
 )
+from parallax_walk.workers.priority import INFERENCE_NICENESS, lower_priority
 from parallax_walk.workers.weight_buffer import SharedWeights, WeightBuffer, decode_indices
 
 _HANDOFF_DELAY_S = 0.01
@@ -56,6 +57,8 @@ class TrainerWorker:
         self._buffer = buffer
         self._model = model
         self._min_visit_s = hello.worker.min_visit_s
+        is_spawned = hello.worker.fork_server_socket is None
+        self._starves_inference = is_spawned and model.device.type == "cpu"
         self._notes = open_notes(hello.notes)
         if self._notes.training_note_count == 0:
             raise ConfigurationError("the site has no training notes; run `parallax data prepare`")
@@ -113,6 +116,10 @@ class TrainerWorker:
         self._loaded = shared
 
     def _handle_train(self, message: Train) -> None:
+        if message.age and self._starves_inference:
+            # Under lookahead, the trainers of a small consortium never idle.
+            lower_priority(INFERENCE_NICENESS)
+            self._starves_inference = False
         self._load_weights(message.weights)
         self._loaded, self._written_count = None, 0
         request = VisitRequest(

@@ -1,0 +1,33 @@
+"""When the coordinator starts a witness round under lookahead, on a simulated clock."""
+
+from parallax_walk.engine.consensus.coordinator import get_round_interval_s
+from parallax_walk.protocol.messages import WitnessRequest
+from parallax_walk.protocol.records import Kind
+from tests.engine.test_diff_log import create_simulation
+
+
+def test_round_that_covers_only_a_pass_is_followed_sooner():
+    simulation = create_simulation(12, depth=3)
+    engine = simulation.hosts[0].engine
+    engine = simulation.hosts[engine._coordinator.find_coordinator()].engine
+    rounds = []
+
+    def record_round(caller, request):
+        if isinstance(request, WitnessRequest):
+            rounds.append((simulation.loop.now, request.committed.anchor))
+
+    def list_empty_rounds():
+        triples = zip(rounds, rounds[1:], rounds[2:], strict=False)
+        return [
+            (started_at, next_at)
+            for (_, previous), (started_at, record), (next_at, _) in triples
+            if record.kind is Kind.PASS and record.step == previous.step
+        ]
+
+    engine._calls.add_request_listener(record_round)
+    simulation.checker.eligibility.slowness.has_hidden_fault = True
+    get_visit_s, site = simulation.get_visit_s, simulation.get_route()[8]
+    simulation.get_visit_s = lambda item: get_visit_s(item) * (20 if item == site else 1)
+    assert simulation.loop.run_until(list_empty_rounds, 10)
+    started_at, next_at = list_empty_rounds()[0]
+    assert next_at - started_at < 0.75 * get_round_interval_s(engine.context)
