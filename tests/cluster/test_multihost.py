@@ -1,10 +1,14 @@
 """One scenario over three hosts, each of which is a loopback address of this machine."""
 
 import asyncio
+import json
 import shutil
 import time
 
+import pytest
+
 from parallax_walk.testbed.cluster.consortium import create_walk_settings, enrol_sites
+from parallax_walk.testbed.cluster.local import ClusterOptions
 from parallax_walk.testbed.cluster.network import HostGroup, reserve_subnet
 from parallax_walk.testbed.multihost import merge_hosts, run_host
 from parallax_walk.testbed.scenario import Readers, create_scenario
@@ -29,9 +33,8 @@ def test_hosts_run_one_walk_and_merge_their_results(tmp_path):
         async with asyncio.TaskGroup() as tasks:
             for index, output in enumerate(outputs):
                 directory = shutil.copytree(tmp_path / "prepared", tmp_path / f"host-{index}")
-                tasks.create_task(
-                    run_host(directory, HostGroup(addresses, index), stop_time, output)
-                )
+                options = ClusterOptions(hosts=HostGroup(addresses, index))
+                tasks.create_task(run_host(directory, options, stop_time, output))
 
     with subnet_lock:
         asyncio.run(run_hosts())
@@ -40,3 +43,9 @@ def test_hosts_run_one_walk_and_merge_their_results(tmp_path):
     assert report["host_count"] == 2
     assert report["bytes_per_update"] > 0
     assert report["read_success_share"] > 0
+    assert report["bytes_per_update_by_message"]["Propose"] > 0
+    events = map(json.loads, (tmp_path / "merged/events.jsonl").read_text().splitlines())
+    samples = [event for event in events if event["event"] == "host_sampled"]
+    assert {sample["host"] for sample in samples} == {1, 2}
+    byte_count = report["bytes_per_update"] * report["saved_updates"]
+    assert sum(sample["byte_count"] for sample in samples) == pytest.approx(byte_count, rel=0.2)

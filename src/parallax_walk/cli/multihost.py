@@ -52,21 +52,25 @@ def run_host_command(
     stop_time: Annotated[float, typer.Option(help="Unix time at which all machines stop.")],
     output_directory: OutputOption,
     first_port: Annotated[int, typer.Option(min=1, max=65535, help="Lowest port.")] = 10_000,
+    node_entry_point: Annotated[
+        str | None, typer.Option(help="MODULE:FUNCTION that runs a node, such as a tracer.")
+    ] = None,
 ) -> None:
     """Run this machine's sites, or the readers if the index is 0."""
     import socket
 
     import uvloop
 
+    from parallax_walk.testbed.cluster.local import ClusterOptions
     from parallax_walk.testbed.cluster.network import HostGroup
     from parallax_walk.testbed.multihost import run_host_until
 
     addresses = tuple(socket.gethostbyname(host.strip()) for host in hosts.split(","))
-    uvloop.run(
-        run_host_until(
-            directory, HostGroup(addresses, index, first_port), stop_time, output_directory
-        )
+    options = ClusterOptions(
+        hosts=HostGroup(addresses, index, first_port),
+        node_entry_point=node_entry_point or ClusterOptions.node_entry_point,
     )
+    uvloop.run(run_host_until(directory, options, stop_time, output_directory))
 
 
 @multihost_app.command("merge")

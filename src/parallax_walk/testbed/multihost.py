@@ -9,6 +9,7 @@ import math
 import time
 from collections.abc import Sequence
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -19,19 +20,20 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.storage.layout import ACCEPTOR_KEY
 from parallax_walk.storage.state_directory import StateDirectory
-from parallax_walk.testbed.bench import write_results
+from parallax_walk.testbed.bench import prioritize_reads, write_results
 from parallax_walk.testbed.checks.evaluation import measure_losses
 from parallax_walk.testbed.checks.history import FiredFault, Read, create_history
 from parallax_walk.testbed.checks.ledger import MergedLedger, combine_ledgers, merge_ledgers
 from parallax_walk.testbed.cluster.consortium import SCENARIO_FILE_NAME
 from parallax_walk.testbed.cluster.events import Event
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
-from parallax_walk.testbed.cluster.network import HostGroup, assign_hosts
-from parallax_walk.testbed.cluster.usage import Usage, UsageMeter
+from parallax_walk.testbed.cluster.network import assign_hosts
+from parallax_walk.testbed.cluster.usage import Usage, UsageMeter, read_node_counters
 from parallax_walk.testbed.readers import run_readers
 from parallax_walk.testbed.scenario import load_scenario
 
 RESULT_FILE_NAME = "result.msgpack"
+SAMPLE_INTERVAL_S = 5.0
 
 
 class HostResult(msgspec.Struct):
@@ -54,19 +56,19 @@ def _adopt_prepared_directory(state_directory: Path) -> None:
 
 
 async def run_host_until(
-    directory: Path, hosts: HostGroup, stop_time: float, output_directory: Path
+    directory: Path, options: ClusterOptions, stop_time: float, output_directory: Path
 ) -> None:
     if stop_time <= time.time():
         raise ConfigurationError(f"the stop time {stop_time} has passed")
     stop = asyncio.create_task(asyncio.sleep(stop_time - time.time(), stop_time))
-    await run_host(directory, hosts, stop, output_directory)
+    await run_host(directory, options, stop, output_directory)
 
 
 async def run_host(
-    directory: Path, hosts: HostGroup, stop: asyncio.Future[float], output_directory: Path
+    directory: Path, options: ClusterOptions, stop: asyncio.Future[float], output_directory: Path
 ) -> None:
     """Run until `stop` completes. Its result is the Unix time that ends the measurement."""
-    scenario = load_scenario(directory / SCENARIO_FILE_NAME)
+    scenario, hosts = load_scenario(directory / SCENARIO_FILE_NAME), options.hosts
     if not 2 <= len(hosts.addresses) <= len(scenario.sites) + 1:
         raise ConfigurationError(
             f"expected 2 to {len(scenario.sites) + 1} hosts, got {len(hosts.addresses)}"
@@ -74,7 +76,7 @@ async def run_host(
     if hosts.index >= len(hosts.addresses):
         raise ConfigurationError(f"host index {hosts.index} is outside the list of hosts")
     output_directory.mkdir(parents=True, exist_ok=True)
-    cluster = LocalCluster(scenario, directory, ClusterOptions(hosts=hosts, is_enrolled=True))
+    cluster = LocalCluster(scenario, directory, replace(options, is_enrolled=True))
     for site_id, host_index in assign_hosts(scenario, len(hosts.addresses)).items():
         if host_index == hosts.index:
             _adopt_prepared_directory(cluster.get_state_directory(site_id))
@@ -86,7 +88,8 @@ async def run_host(
             if hosts.index == 0:
                 await read_until(cluster, stop, reads)
             else:
-                usage = await measure_until(cluster, stop)
+                with prioritize_reads(cluster):
+                    usage = await measure_until(cluster, stop)
         finally:
             await cluster.stop_nodes()
     ledger = merge_ledgers(map(cluster.get_state_directory, cluster.network.local_site_ids))
@@ -113,9 +116,20 @@ async def measure_until(cluster: LocalCluster, stop: asyncio.Future[float]) -> U
         return len(site_ids) == len(cluster.nodes)
 
     await cluster.wait_until(lambda: has_caught_up() or stop.done(), "catch-up", math.inf)
-    meter = UsageMeter(cluster)
-    await cluster.wait_until(stop.done, "the stop time", math.inf)
-    return await asyncio.to_thread(meter.measure_usage)
+    meter = await asyncio.to_thread(UsageMeter, cluster)
+    start_counters = await read_node_counters(cluster)
+    while not stop.done():
+        await asyncio.wait([stop], timeout=SAMPLE_INTERVAL_S)
+        cluster.check_services()
+        # The log outlasts a power loss, and `meter` does not.
+        event = {"event": "host_sampled", "level": "info", "host": cluster.options.hosts.index}
+        sample = await asyncio.to_thread(meter.measure_interval)
+        cluster.log.append_event({"time": time.time(), "site": "harness", **event, **sample})
+    counters = await read_node_counters(cluster) - start_counters
+    usage = await asyncio.to_thread(meter.measure_usage)
+    for (_, name), count in counters.items():
+        usage.counters[name] = usage.counters.get(name, 0) + count
+    return usage
 
 
 def merge_hosts(

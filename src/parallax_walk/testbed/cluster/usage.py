@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import statistics
 import time
 from collections import Counter
 from contextlib import suppress
@@ -65,6 +66,8 @@ class UsageMeter:
         self._inference_cpu_s: dict[psutil.Process, float] = {}
         self._start_samples = self.sample_processes()
         self._start_cpu_s = self._sum_by_kind(self._start_samples)
+        self._previous_samples = self._start_samples
+        self._previous_totals = self._read_totals(self._start_samples)
 
     def sample_processes(self) -> dict[psutil.Process, ProcessSample]:
         """An inference worker's time after its last sample counts as that of the trainers."""
@@ -81,6 +84,26 @@ class UsageMeter:
                     kind, self._inference_cpu_s[process] = "inference", cpu_s
                 samples[process] = ProcessSample(kind, cpu_s)
         return samples
+
+    def measure_interval(self) -> dict[str, float]:
+        """Return the usage since the previous call, and the host's current memory."""
+        samples = self.sample_processes()
+        totals = self._read_totals(samples)
+        changes = {name: value - self._previous_totals[name] for name, value in totals.items()}
+        node_pids = {node.pid for node in self._cluster.nodes.values()}
+        node_core_s = [
+            sample.cpu_s - self._previous_samples[process].cpu_s
+            for process, sample in samples.items()
+            if process.pid in node_pids and process in self._previous_samples
+        ]
+        self._previous_samples, self._previous_totals = samples, totals
+        memory = psutil.virtual_memory()
+        return changes | {
+            "median_node_core_s": statistics.median(node_core_s or [0.0]),
+            "max_node_core_s": max(node_core_s, default=0.0),
+            "core_count": psutil.cpu_count() or 1,
+            "memory_mb": (memory.total - memory.available) / 1e6,
+        }
 
     def measure_usage(self) -> Usage:
         """Return the usage since construction. Memory is the current value."""
@@ -117,6 +140,14 @@ class UsageMeter:
             ],
             core_s_by_kind=core_s,
         )
+
+    def _read_totals(self, samples: dict[psutil.Process, ProcessSample]) -> dict[str, float]:
+        times = psutil.cpu_times()
+        return {f"{kind}_core_s": cpu_s for kind, cpu_s in self._sum_by_kind(samples).items()} | {
+            "host_core_s": sum(times) - times.idle - times.iowait,
+            "byte_count": self._cluster.network.get_byte_count(),
+            "duration_s": time.monotonic(),
+        }
 
     def _sum_by_kind(self, samples: dict[psutil.Process, ProcessSample]) -> dict[str, float]:
         cpu_s = dict.fromkeys(("nodes", "trainers", "inference", "proxies"), 0.0)
