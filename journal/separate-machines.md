@@ -167,3 +167,19 @@ before the private step had its preconditioner.
 The bound is one transfer of the diff and the delay of each handoff's path. Without lookahead, 2,000 sites were
 [last measured](#600-and-2000-sites-with-release-030) with release 0.3.0, whose route
 changed region less often.
+
+## Release 0.6.0
+
+### Questions, written before the runs
+
+The [runs on 32 cores](data-plane-at-scale.md) used 27 to 28 of them and up to 94 of 128 GB, and left three questions.
+
+| | Question | Why one host cannot answer it | Estimated need |
+|---|---|---|---|
+| a | With 84 MB on 600 sites at depth 320, do 200 sites compute at once, for 25 MB an update, with 99.9% of the reads answered and a version published? | The 16 MB adapter already takes 94 GB at that depth, and 48 evaluations of 84 MB did not finish on 16 cores | Up to 500 GB, if memory is proportional to the adapter. About 70 cores, and 48 more while a version is evaluated |
+| b | Does the token of `consortium-private` reach 50 updates a second where CPUs are not the limit? | 18 of a hop's 30 ms were waits for a CPU | 14 idle cores and 0.7 core-seconds an update make 50 cores, and the machines should be at most half busy |
+| c | Do 2,000 sites keep 90% of the rate of 600, at the same idle cost per node? | 2,000 idle nodes take about 48 cores and 130 GB | About 100 cores with the walk, and 200 GB |
+
+A machine has at most 8 cores and 32 GiB. Questions a and c need 24 of them, to stay near two thirds of the memory and half of the cores, because a
+cohort's visits start together on the machines of one region. Question b uses the same machines, since it is the baseline of c. A further machine runs the readers.
+The run for b ends with real power losses, because the log of diffs, the witness rounds and the reservations have only met SIGKILL, which keeps the page cache.
