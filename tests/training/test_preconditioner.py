@@ -7,7 +7,11 @@ import torch
 from parallax_walk.adapter.update import count_blocks, gather_blocks
 from parallax_walk.training.privacy import preconditioner
 from parallax_walk.training.privacy.clipping import RowClipper
-from parallax_walk.training.privacy.spectrum import DIRECTION_COUNT, CovarianceSketch
+from parallax_walk.training.privacy.spectrum import (
+    DIRECTION_COUNT,
+    CovarianceSketch,
+    compute_spectrum,
+)
 from parallax_walk.training.privacy.step_size import MIN_DAMPING_THRESHOLD
 from parallax_walk.training.visit import compute_loss_sum
 from tests.training.test_clipping import create_model, create_spec
@@ -84,3 +88,40 @@ def test_sparse_step_is_the_dense_one_on_its_blocks(tmp_path):
     clipper.precondition_step(sparse, block_indices)
     clipper.precondition_step(dense)
     torch.testing.assert_close(sparse, dense[indices])
+
+
+def test_spectrum_of_a_covariance_of_low_rank_is_finite():
+    """The entries are reduced from those of a factor in which most weights were rounded to 0."""
+    entries = {
+        (1, 1): 3.94655952e-09,
+        (2, 0): 1.47648158e-10,
+        (2, 1): 2.1e-10,
+        (2, 2): 4.01427735e-09,
+        (3, 0): 1.56967189e-10,
+        (3, 1): -1.48462256e-10,
+        (3, 2): 7e-11,
+        (3, 3): 3.75947495e-09,
+        (4, 0): 4e-18,
+        (4, 2): 3e-17,
+        (4, 4): 2e-22,
+        (5, 2): -5e-17,
+        (6, 1): -6e-16,
+        (6, 3): -2e-16,
+        (7, 3): 3e-17,
+        (7, 5): -1e-23,
+        (7, 7): 2e-23,
+        (10, 0): 8e-23,
+        (10, 7): -5e-30,
+        (12, 0): -4.88039254e-29,
+        (12, 1): -7.44624762e-29,
+        (12, 3): 9e-29,
+        (13, 0): 3.5e-29,
+        (13, 1): 5e-30,
+        (15, 1): -6e-30,
+        (15, 3): -2e-30,
+    }
+    matrix = torch.zeros(DIRECTION_COUNT, DIRECTION_COUNT)
+    for (row, column), value in entries.items():
+        matrix[row, column] = matrix[column, row] = value
+    spectrum = compute_spectrum(matrix.matmul, matrix.trace(), DIRECTION_COUNT)
+    torch.testing.assert_close(expand_spectrum(spectrum), matrix, rtol=0, atol=1e-10)

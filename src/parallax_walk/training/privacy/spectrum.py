@@ -27,7 +27,9 @@ def compute_spectrum(
         basis.normal_(generator=torch.Generator(trace.device).manual_seed(0))
         for _ in range(_POWER_ITERATION_COUNT):
             basis = torch.linalg.qr(multiply(basis)).Q
-    values, rotation = torch.linalg.eigh(basis.mT @ multiply(basis))
+    # In float32, the entries of a matrix of low rank can underflow, and `eigh` then returns NaN.
+    projection = basis.mT @ multiply(basis)
+    values, rotation = (item.to(basis.dtype) for item in torch.linalg.eigh(projection.double()))
     floor = (trace - values.sum(-1)).clamp(min=0) / max(1, dimension - DIRECTION_COUNT)
     return Spectrum(basis @ rotation, (values - floor[..., None]).clamp(min=0), floor)
 
