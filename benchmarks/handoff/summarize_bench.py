@@ -9,6 +9,7 @@ way. A pair "a/b" is the whole run and its second half. Cores are all that this 
 import argparse
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -26,6 +27,7 @@ from parallax_walk.testbed.scenario import load_scenario
 INTERVAL_S = 20
 REPORT_LABELS = {
     "startup_s": "startup s",
+    "overhead_ms_mean": "overhead ms",
     "age_mean": "age",
     "pass_count": "passes",
     "dropped_visit_share": "dropped",
@@ -104,6 +106,15 @@ def summarize_reads(reads, duration_s):
         f"{format_latencies(answered)}/{format_latencies(late)}, with min_step "
         f"{format_latencies([read for read in answered if read['min_step'] is not None])}"
     )
+    if refused := [read for read in reads if read["step"] is None]:
+        errors = Counter(
+            re.sub(r'[0-9]+|.*"message": *"', "", read.get("error") or "")[:70] for read in refused
+        )
+        yield (
+            f"refused at {len({read['site'] for read in refused})} sites, at s (min p50 max) "
+            f"{format_percentiles([read['start'] for read in refused], (0, 50, 100))}: "
+            + format_items(dict(errors.most_common(2)))
+        )
     phases = [read["server_ms"] for read in answered if read.get("server_ms")]
     yield "; ".join(
         f"{name} {format_percentiles([item[name] for item in phases if name in item])}"
@@ -121,6 +132,14 @@ def summarize_versions(events):
     yield f"versions, at s (min p50 max): {', '.join(parts)}; evaluation s " + format_percentiles(
         durations_s, (50, 100)
     )
+
+
+def summarize_fetch_timeouts(events):
+    if timeouts := [e for e in events if e["event"] == "fetch_timed_out" and e["t"] > 0]:
+        yield (
+            f"fetch timeouts: {len({e['source'] for e in timeouts})} sources, at s (p10 p50 p90) "
+            + format_percentiles([e["t"] for e in timeouts], (10, 50, 90))
+        )
 
 
 def summarize_report(report):
@@ -159,6 +178,7 @@ def summarize_run(output_directory, scenario, cpu_samples):
         if event["t"] > 0 and (event.get("level") != "info" or event["event"].endswith("_dropped"))
     )
     yield "warnings: " + format_items(dict(warnings.most_common(4)))
+    yield from summarize_fetch_timeouts(events)
     yield from summarize_slots(events, scenario)
 
 

@@ -39,10 +39,11 @@ async def run_readers(
             request_time += generator.expovariate(readers.requests_per_s / readers.count)
             await asyncio.sleep(request_time - time.time())
             start = time.time() - start_time
-            status, step, digest, server_ms = await send_read(session, api_urls[site_id], min_step)
+            api_url = api_urls[site_id]
+            status, step, digest, server_ms, error = await send_read(session, api_url, min_step)
             end = time.time() - start_time
             record_read(
-                Read(start, end, reader, site_id, step, digest, min_step, status, server_ms)
+                Read(start, end, reader, site_id, step, digest, min_step, status, server_ms, error)
             )
             if min_step is not None and step is not None:
                 min_step = max(min_step, step)
@@ -62,18 +63,18 @@ async def run_readers(
 
 async def send_read(
     session: aiohttp.ClientSession, api_url: str, min_step: int | None
-) -> tuple[int | None, int | None, str | None, dict[str, int]]:
-    """Return the HTTP status, and the answer's step, weights hash and `Server-Timing`."""
+) -> tuple[int | None, int | None, str | None, dict[str, int], str | None]:
+    """Return the HTTP status, the answer's step, weights hash and `Server-Timing`, and an error."""
     request: dict[str, object] = {"prompt": PROMPT, "max_tokens": MAX_TOKENS}
     if min_step is not None:
         request["min_step"] = min_step
     try:
         async with session.post(f"{api_url}/v1/completions", json=request) as response:
             if not response.ok:
-                return response.status, None, None, {}
+                return response.status, None, None, {}, await response.text()
             body = await response.json()
             phases = re.findall(r"(\w+);dur=(\d+)", response.headers.get("Server-Timing", ""))
             server_ms = {name: int(duration_ms) for name, duration_ms in phases}
-            return response.status, body["step"], body["weights_hash"], server_ms
+            return response.status, body["step"], body["weights_hash"], server_ms, None
     except (aiohttp.ClientError, TimeoutError):
-        return None, None, None, {}
+        return None, None, None, {}, None

@@ -36,6 +36,8 @@ class Read(msgspec.Struct, tag="read", tag_field="event", frozen=True):
     status: int | None = None
     # The durations in the response's `Server-Timing` header.
     server_ms: dict[str, int] = {}
+    # The body of a response that refused the read.
+    error: str | None = None
 
 
 class FiredFault(msgspec.Struct, tag="fault", tag_field="event", frozen=True):
