@@ -1,0 +1,1 @@
+"""The parts of `benchmarks.faults.fsync_check`."""
