@@ -79,7 +79,7 @@ def run_check(directory: Path, site_count: int, depth: int, save_count: int, bug
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--sites", type=int, default=8)
+    parser.add_argument("--sites", type=int, default=8, help="at least 6, since two are killed")
     parser.add_argument("--lookahead-depth", type=int, default=0)
     parser.add_argument("--saves", type=int, default=40, help="in each of the three phases")
     parser.add_argument("--bug", choices=traced_node.BUGS, default="")
