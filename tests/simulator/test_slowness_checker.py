@@ -59,3 +59,11 @@ def test_update_that_states_a_pass_which_the_ledger_lacks():
         ancestor = replace(visit.ancestor, pass_count=pass_count)
         record = records[index].replace_fields(visit=replace(visit, ancestor=ancestor))
         assert len(list(check_ancestor(record, reversed(records[:index])))) == pass_count
+
+
+def test_long_visit_is_no_delay_on_a_fast_clock():
+    simulation = ScriptedSimulation(4, max_clock_drift=0.3)
+    assert max(machine.clock_rate for machine in simulation.machines) > 1.1
+    simulation.get_visit_s = lambda site: 25.0
+    simulation.wait_for_saves(12, timeout_s=500)
+    assert not simulation.list_excluded_sites()

@@ -94,6 +94,7 @@ class SlownessChecker:
         simulation = self._simulation
         free_s = MAX_SLOWDOWN * self._min_train_s
         train_s = min(record.visit.train_s, free_s) if record.visit else 0.0
+        train_s /= simulation.machines[record.author].clock_rate
         return simulation.loop.now - turn_started_at - train_s > MIN_DELAY_S
 
     def _may_be_late(self, site: int) -> bool:

@@ -190,4 +190,5 @@ class SimulatedTrainer:
                 report_deltas(update, update.deltas.size // 2)
             callback(TrainedUpdate(update, visit))
 
-        self._loop.call_later(train_s, self._host, finish_visit)
+        # A real trainer measures `train_s` on the same clock as its engine.
+        self._host.call_later(train_s, finish_visit)
