@@ -45,19 +45,27 @@ class DiffLogSize(NamedTuple):
     record_count: int = 2
 
 
+class DiffBackupsSize(NamedTuple):
+    site_count: int = 2
+    record_count: int = 2
+
+
 class VersionsSize(NamedTuple):
     step_count: int = 8
     checkpoint_count: int = 2
     order_count: int = 2
 
 
-ModelSize = TokenProtocolSize | RestoresSize | WitnessesSize | DiffLogSize | VersionsSize
+ModelSize = (
+    TokenProtocolSize | RestoresSize | WitnessesSize | DiffLogSize | DiffBackupsSize | VersionsSize
+)
 # The header of each model describes its parameters.
 MODEL_NAMES = {
     TokenProtocolSize: "token_protocol",
     RestoresSize: "restores",
     WitnessesSize: "witnesses",
     DiffLogSize: "diff_log",
+    DiffBackupsSize: "diff_backups",
     VersionsSize: "versions",
 }
 
