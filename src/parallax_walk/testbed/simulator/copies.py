@@ -5,6 +5,7 @@ from collections.abc import Sequence, Set
 from functools import lru_cache
 
 from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.saves import get_diff_hash
 from parallax_walk.storage.layout import parse_blob_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError
@@ -45,6 +46,8 @@ class CopyChecker:
         self.damaged_sites: set[int] = set()
         # The newest record that was found to have REQUIRED_COPY_COUNT copies.
         self._protected = history.newest.records[0]
+        # The newest record up to which every update was found to have a backup.
+        self._backed_up = self._protected
         # By site, its saves for which its disk has had only the diff so far.
         self._diff_saves: dict[int, list[Record]] = defaultdict(list)
 
@@ -62,6 +65,7 @@ class CopyChecker:
         self._diff_saves[site].append(record)
         if not self._history.is_ancestor(record, self._protected):
             self._count_copies(site, record)
+        self._check_backups(site, record)
 
     def _check_kept_diffs(self, machine: Machine) -> None:
         """A site deletes the diff of its save only for weights that contain the update."""
@@ -94,6 +98,40 @@ class CopyChecker:
                 f"P2: site {site} saved slot {record.slot}, which {len(newest)} disks can rebuild"
             )
         self._protected = newest[REQUIRED_COPY_COUNT - 1]
+
+    def _check_backups(self, site: int, record: Record) -> None:
+        """Each update up to `record` needs its diff, or later weights, on a disk outside the log.
+
+        A site is outside the log if any record from that update on leaves it out.
+        """
+        branches = self._history.branches[record.generation]
+        lineage = next(item for item in branches if record in item)
+        first_slot = self._backed_up.slot + 1 if self._backed_up in lineage else 1
+        log_sites = set(range(len(self._machines)))
+        for update in reversed(lineage.records[first_slot:]):
+            for acceptors in (update.acceptors, update.child_acceptors):
+                log_sites &= {*dict(acceptors), update.learner}
+            if (
+                update.slot <= record.slot
+                and get_diff_hash(update)
+                and lineage.has_retained(update)
+            ):
+                outside = [item for item in self._machines if item.site not in log_sites]
+                if outside and not any(self._has_backup(machine, update) for machine in outside):
+                    raise ViolationError(
+                        f"P2: site {site} saved slot {record.slot}, "
+                        f"although slot {update.slot} has no backup outside the log"
+                    )
+        if record.slot >= first_slot:
+            self._backed_up = record
+
+    def _has_backup(self, machine: Machine, record: Record) -> bool:
+        return bool(
+            machine.damages
+            or machine.site in self.damaged_sites
+            or record.weights_hash in _list_synced_files(machine.disk)
+            or self._find_newest_copy(machine, record)
+        )
 
     def _find_newest_copy(self, machine: Machine, record: Record) -> Record | None:
         """Return the newest chosen descendant of `record`, or itself, that `machine` rebuilds."""
