@@ -52,7 +52,45 @@ The promise check on 11 real nodes restored all sites but one. The recovery drop
 Ten disks at once are plausible only where they are nearly all. With up to 16 members, every member therefore keeps the log, and a receiver waits for its own copy, as in 0.5.0.
 That at most doubles the copies of a diff. Complete weights at each receiver would cost twenty diffs an update. A member that cannot keep up gets no diffs, and saves as in a large consortium.
 
-## What remains
+## The bound
 
-With more members, a save is lost only with the eight log disks *and* every backup of one update since the newest surviving weights: usually ten disks, and nine if its author or receiver keeps the log.
-In 0.5.0 eight disks were enough, but the loss ended at the last surviving receiver. Now it reaches back to the first missing diff.
+With more than 16 members, the weights of step u can be rebuilt exactly if, for every v up to u, some disk has the diff of v or complete weights of v or later.
+Those disks are the *fatal set* of v. A save is lost if and only if one such set is lost whole, so the smallest one says how well it is protected.
+
+Its size, from the files on the simulated disks: least, median and greatest of 30 saves, on 60 sites at depth 24, without versions.
+
+| Later saves | 0.5.0 | Backups of diffs | And a snapshot at every 128th receiver |
+|---|---|---|---|
+| None: when `saved` is logged | 7, 8, 12 | 9, 9, 10 | 9, 9, 13 |
+| 20 | 19, 25, 31 | 9, 9, 10 | 9, 10, 13 |
+| 40 | 25, 39, 49 | 9, 9, 26 | 9, 9, 13 |
+| 300 | 60 | Not measured | 11, 14, 53 |
+
+The larger figures of the last two columns are sites that fetch weights to release their diffs. With versions they need not, and the middle column stays at 9 until the next one.
+
+- **By number, a save is logged with no less protection than in 0.5.0.** No eight disks lose it, where seven or eight did. When log sites lag, the rule demands five disks with the weights
+  and a backup, or else the rule of 0.5.0 itself: four voters and the receiver's own weights.
+- **By set, it is not.** The log and the backups of an earlier update lose a save whose receiver survives. In 0.5.0 they did not. To avoid that, each receiver needs the exact weights of
+  its record. It lacks all the updates since its visit began, whose sum is 1.6 to 2.7 MB for a diff of 0.15 MB. That is a second checkpoint for every update, and the cost that the log exists to remove.
+  An expected failure demanded this of 17 sites. It is replaced by the tests of the bound, in `tests/engine/test_loss_bound.py`.
+- **Older saves gain disks more slowly.** In 0.5.0 each later receiver added one. We had compared only the moment of the save, and missed that a fault of nine disks now cost
+  everything since the last version: up to 3,000 updates, where 0.5.0 lost the last one or two.
+
+| Option for the third point | |
+|---|---|
+| Every site stores the weights on which its visit starts | No traffic, and the growth of 0.5.0. But private checkpoints are rounded, so they rebuild nothing |
+| The coordinator asks a nearby site for a snapshot now and then | The same four sites get them all, and may share a fault with the coordinator |
+| **The receiver of every 128th update after a version stores a snapshot** | No message or state. The sites are spread like the route. One snapshot for 128 checkpoints, and none if versions come sooner |
+
+Each answer takes an acceptor's compute thread for a sum of up to 256 diffs, which is why the interval is no shorter. It was not tuned.
+
+## Rows
+
+An author stores its record's row, and a request for a diff's backup carries one. That left out a pass between two log sites, and the end of a term, whose row needs its certificate.
+The coordinator now sends both to a site outside the log. No save waits for that, since the weights do not depend on it.
+
+## Checks
+
+`models/diff_backups.pml` has the receipts, the deletion of files, a new learner and a replacement. Its first version failed: a snapshot that a replacement abandons can have been the only backup of
+a witnessed update. The candidate's own copy covers that until the next backup, which precedes the next save, and the model now says so. It also showed that a newer snapshot must not release an older one
+before it is witnessed. The code had that rule only as a side effect of another pin, so a test now holds it. The simulator checks the backups of every save against the disks' files.

@@ -8,12 +8,8 @@ from parallax_walk.testbed.simulator.copies import has_synced_weights
 from tests.engine.test_diff_backups import list_lost_steps
 from tests.engine.test_diff_log import Traffic, create_simulation, list_keepers
 
-ONLY_OWN_DIFFS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="above 16 members a receiver has only its own diffs"
-)
 
-
-@pytest.mark.parametrize("site_count", [9, 16, pytest.param(17, marks=ONLY_OWN_DIFFS)])
+@pytest.mark.parametrize("site_count", [9, 16])
 def test_recovery_keeps_the_saves_of_the_only_site_with_a_disk(site_count):
     simulation = create_simulation(site_count)
     site = simulation.list_others(list_keepers(simulation))[0]

@@ -20,6 +20,7 @@ from parallax_walk.engine.log.diff_pool import DiffPool
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.log.recipients import has_log, list_log_sites
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
+from parallax_walk.protocol.messages import Commit
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.saves import get_diff_hash
 
@@ -149,6 +150,19 @@ class BackupTracker:
         context.network.multicast(sites, DiffBackupRequest(parent, record, record.hash))
         update.waiting_since, update.request_count = now, update.request_count + 1
 
+    def _request_rows(self, records: list[Record]) -> None:
+        """Copy the rows that only log sites have, and that no request for a diff carries."""
+        log_sites, send = list_log_sites(self._replica.latest.chain), self._context.network.send
+        for record in records:
+            if record.closes_term and record is records[-1] and self.can_create_backup():
+                send(self._choose_site(record.slot), Commit(self._replica.committed))
+            elif (
+                get_diff_hash(record) is None
+                and {record.author, *(record.next_holder or ())[:1]} <= log_sites
+                and self.can_create_backup()
+            ):
+                send(self._choose_site(record.slot), DiffBackupRequest(None, record, record.hash))
+
     def _request_weights(self) -> None:
         context, now, count = self._context, self._context.get_time(), self._weights_request_count
         download_s = context.snapshot_size / context.network.slowest_bytes_per_s
@@ -192,6 +206,8 @@ class BackupTracker:
             self._reopen_updates(
                 self._left_at_steps.pop(last.learner, 0), list_log_sites(chain) | joined
             )
+        if self._coordinating_since < math.inf and self._context.site in dict(last.acceptors):
+            self._request_rows(records)
         if self._context.site not in list_log_sites(chain) or not has_log(self._context, chain):
             self._updates.clear()
             return

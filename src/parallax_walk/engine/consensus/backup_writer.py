@@ -30,6 +30,9 @@ STORE_TIMEOUT_S = 10.0
 RELEASE_DELAY_S = 5.0
 # This many receipts are repeated to a new coordinator, for up to this long.
 MAX_UNCONFIRMED_COUNT, RECEIPT_LIFETIME_S = 32, 60.0
+# The receiver of every such update after a version stores complete weights. A lost diff then costs
+# at most this many updates, and each save gains a disk at this interval.
+SNAPSHOT_INTERVAL = 128
 
 
 class BackupWriter:
@@ -52,6 +55,8 @@ class BackupWriter:
         self._deadlines: dict[Record, float] = {}
         self._authored, self._saves = replica.state.authored, replica.state.pending_saves
         self._requested_until = self._compacted_at = -math.inf
+        # The step that this site's next snapshot must include, if it has to store one.
+        self._snapshot_step = math.inf
         # The records of requests. Their rows may otherwise be only at log sites for some seconds.
         self._requested_records: deque[Record] = deque(maxlen=MAX_UNCOMMITTED_COUNT)
         # The records whose receipts no round has confirmed, and where and when those were sent.
@@ -87,9 +92,13 @@ class BackupWriter:
                 self._send_receipt(stored)
         else:
             target.committed = None
-        if now - self._compacted_at > RELEASE_DELAY_S and self._has_excess_diffs():
-            if self._store_snapshot(self._compaction_target, self._replica.witnessed):
+        if self._replica.state.witnessed.step >= self._snapshot_step or (
+            now - self._compacted_at > RELEASE_DELAY_S and self._has_excess_diffs()
+        ):
+            if stored := self._store_snapshot(self._compaction_target, self._replica.witnessed):
                 self._compacted_at = now
+                if stored.step >= self._snapshot_step:
+                    self._snapshot_step = math.inf
         else:
             self._compaction_target.committed = None
 
@@ -117,8 +126,10 @@ class BackupWriter:
                 self._log.observe_chain(state.authored.chain)
         if state.pending_saves is not self._saves:
             for record_hash, save in state.pending_saves.items():
-                if record_hash not in self._saves:
-                    self._add_record(save.entry.record)
+                record = save.entry.record
+                is_added = record_hash not in self._saves and self._add_record(record)
+                if is_added and _is_snapshot_due(record) and not self._log.is_following:
+                    self._snapshot_step = record.step
             self._saves = state.pending_saves
 
     def _add_record(self, record: Record) -> bool:
@@ -185,12 +196,13 @@ class BackupWriter:
 
     def _receive_diff_request(self, origin: int, request: DiffBackupRequest) -> None:
         parent, record = request.parent, request.record
-        is_intact = record.hash == request.record_hash and record.parent_hash == parent.hash
-        if is_intact and self._add_record(record):
+        if record.hash != request.record_hash:
+            return
+        # The row at the end of a term needs its certificate.
+        if not record.closes_term:
+            self._requested_records.append(record)
+        if parent is not None and record.parent_hash == parent.hash and self._add_record(record):
             self._log.observe_records([parent, record])
-            # The row at the end of a term needs its certificate.
-            if not record.closes_term:
-                self._requested_records.append(record)
             self._replica.add_label(create_label(record, record))
             self._context.request_poll()
 
@@ -198,3 +210,8 @@ class BackupWriter:
         if self._replica.learn_chain(request.committed):
             self._requested_until = self._context.get_time() + self._weights.get_stall_timeout_s()
             self._context.request_poll()
+
+
+def _is_snapshot_due(record: Record) -> bool:
+    update_count = record.step - record.staged.step
+    return update_count > 0 and update_count % SNAPSHOT_INTERVAL == 0

@@ -41,9 +41,10 @@ class GapRequest(Message, frozen=True, tag=74):
 
 
 class DiffBackupRequest(Message, frozen=True, tag=75):
-    """Asks a site outside the log to store the diff of the committed `record`."""
+    """Asks a site outside the log to store the row and the diff of the committed `record`."""
 
-    parent: Record
+    # None if only the row is needed.
+    parent: Record | None
     record: Record
     # The record becomes a ledger row, and no child's parent hash would show that it is damaged.
     record_hash: bytes
