@@ -5,6 +5,7 @@ from itertools import pairwise
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.consensus import backup_writer
 from parallax_walk.engine.consensus.backup_tracker import BackupTracker
 from parallax_walk.engine.consensus.coordinator import Coordinator, get_round_interval_s
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
@@ -151,6 +152,7 @@ def test_records_that_the_coordinator_has_missed_need_no_complete_weights(monkey
         record_commits(tracker, [*kept, last])
 
     monkeypatch.setattr(BackupTracker, "_record_commits", record_some_commits)
+    monkeypatch.setattr(backup_writer, "SNAPSHOT_INTERVAL", 1000)
     simulation = create_simulation(24, depth=20)
     traffic, acceptors = Traffic(simulation), simulation.list_acceptors()
     for site in acceptors[:3] if is_moving else ():
