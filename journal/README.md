@@ -139,4 +139,5 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Checking the witness rule](checking-the-witness-rule.md)
 - [Witness rounds on 600 real nodes](witness-rounds-at-scale.md)
 - [The data plane on 600 real nodes](data-plane-at-scale.md)
+- [Checking release 0.6.0](release-check.md)
 - [The size of the source](source-size.md)

@@ -40,7 +40,8 @@ def test_init_shows_each_size_of_site_and_a_strict_epsilon_trains(authority):
 
 
 def test_init_sets_the_delay_tolerance_that_an_automatic_depth_follows(authority):
-    assert "With lookahead" in run_command(*INIT_COMMAND)["lookahead"]
+    text = run_command(*INIT_COMMAND)["lookahead"]
+    assert text.startswith("With lookahead") and text.endswith("if there are as many.")
     training = Authority(authority).load_manifest().training
     assert training.delay_tolerance == 5 * training.learning_rate
     assert training.get_lookahead_depth(0) < training.get_lookahead_depth(1000)

@@ -162,7 +162,7 @@ def describe_lookahead(settings: TrainingSettings) -> str:
     first, later = (auto.get_lookahead_depth(step) + 1 for step in _LOOKAHEAD_STEPS)
     gain = (
         f"the number of sites that train at once is {first} after {_LOOKAHEAD_STEPS[0]:,} visits, "
-        f"and {later} after {_LOOKAHEAD_STEPS[1]:,}"
+        f"and {later} after {_LOOKAHEAD_STEPS[1]:,}, if there are as many"
     )
     if settings.lookahead_depth:
         return f"With lookahead, {gain}."
