@@ -14,6 +14,7 @@ from parallax_walk.engine.suspensions import SuspensionMonitor
 from parallax_walk.engine.upgrades import Upgrades
 from parallax_walk.engine.visits.backoff import VisitBackoff
 from parallax_walk.protocol import quorums
+from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Certificate, Holder, MemberList, Record, Voter
 from parallax_walk.protocol.verification import verify_certificate
 from parallax_walk.walk.tour import TourOrders
@@ -56,7 +57,9 @@ class Context:
         self._last_id = host.boot_id
 
     def set_manifest(self, manifest: Manifest) -> None:
-        self.manifest = manifest
+        self.manifest, self.manifest_identifier = manifest, manifest.identifier
+        # The last result of `recipients.has_log`, with its chain.
+        self.log_check: tuple[Chain | None, bool] = None, False
         # An estimate of the encoded size of complete weights, in bytes.
         self.snapshot_size = manifest.model.parameter_count
         self.site_keys = [site.public_keys for site in manifest.sites]

@@ -55,10 +55,10 @@ class ManifestKeeper:
     @property
     def identifiers(self) -> tuple[ManifestIdentifier, ...]:
         """The current manifest, followed by those that conflict with it."""
-        return tuple(
-            item.identifier
-            for item in (self._context.manifest, *self.conflicting_manifests.values())
-        )
+        own = self._context.manifest_identifier
+        if not self.conflicting_manifests:
+            return (own,)
+        return own, *(item.identifier for item in self.conflicting_manifests.values())
 
     def add_listener(self, listener: Callable[[Manifest], None]) -> None:
         """`listener` gets the manifest at the start, and each later one."""

@@ -5,6 +5,7 @@ and in a poll every component does whatever the current state allows. A periodic
 timeouts and retries.
 """
 
+from collections.abc import Set
 from functools import partial
 
 from parallax_walk.engine import events, timeouts
@@ -76,7 +77,7 @@ class SiteEngine:
         self._is_poll_requested = self._was_busy = False
         self._tick_at = float("inf")
         self._polled_at, self._save_started_at = host.clock.get_time(), float("-inf")
-        self._save_hashes: set[bytes] = set()
+        self._save_hashes: Set[bytes] = set()
         self.context = context = Context(host, site_ids.index(site_id), manifest, self.request_poll)
         self.weights = weights = WeightStore(context)
         self.replica = replica = Replica(context, weights)
@@ -301,6 +302,8 @@ class SiteEngine:
         context, congestion = self.context, self.context.congestion
         if context.suspensions.is_measuring:
             congestion.discard_samples()
+        if not congestion.has_late_samples:
+            return
         neighbors = congestion.update_links(self.neighbors.list_live(), now)
         saturated = congestion.list_saturated(neighbors, now)
         self._link_state.advertise(congested_neighbors=neighbors, saturated_neighbors=saturated)
@@ -393,7 +396,7 @@ class SiteEngine:
 
     def _update_save_age_s(self) -> float:
         """Return the time since the last save began, or infinity before the first."""
-        now, hashes = self.context.get_time(), set(self.replica.state.pending_saves)
+        now, hashes = self.context.get_time(), self.replica.state.pending_saves.keys()
         if not hashes <= self._save_hashes:
             self._save_started_at = now
         self._save_hashes = hashes

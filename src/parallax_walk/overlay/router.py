@@ -109,15 +109,14 @@ class Router:
             raise InvalidMessageError(f"a frame does not decode: {error}") from error
         origin, payload, deferred = envelope.origin, envelope.payload, []
         for branch in envelope.branches:
-            forward = partial(self._forward, origin, branch, payload, envelope.is_control)
             if envelope.is_urgent and branch.priority > TOKEN_PRIORITY:
-                deferred.append(forward)
+                deferred.append(branch)
             else:
-                forward()
+                self._forward(origin, branch, payload, envelope.is_control)
         if envelope.is_destination:
             deliver(origin, payload)
-        for forward in deferred:
-            self._defer(forward)
+        for branch in deferred:
+            self._defer(partial(self._forward, origin, branch, payload, envelope.is_control))
         return envelope.sent_at
 
     def _forward(self, origin: int, branch: Branch, payload: memoryview, is_control: bool) -> None:

@@ -158,10 +158,12 @@ class Topology:
         return is_slow or site in self._measured.site_rates
 
     def is_running(self, holder: Holder) -> bool:
-        return holder.site in self.get_view().reachable and self.get_holder(holder.site) == holder
+        site, boot_id = holder
+        return site in self.get_view().reachable and self.advertisements[site].boot_id == boot_id
 
     def is_present(self, voter: Voter) -> bool:
-        is_advertised = voter.voter_id != 0 and self.get_voter(voter.site) == voter
+        item = self.advertisements.get(voter.site)
+        is_advertised = item is not None and item.voter_id == voter.voter_id != 0
         return is_advertised and voter.site in self.get_view().reachable
 
     def get_holder(self, site: int) -> Holder:

@@ -11,6 +11,7 @@ created beyond it are speculative and belong to the initial ballot of the next t
 
 from bisect import bisect_right
 from collections.abc import Iterable
+from typing import TYPE_CHECKING, ClassVar
 
 import msgspec
 
@@ -21,7 +22,7 @@ from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, 
 TermId = tuple[int, Ballot, int]
 
 
-class Chain(msgspec.Struct, frozen=True, array_like=True):
+class Chain(msgspec.Struct, frozen=True, array_like=True, dict=True):
     """`certificate` commits `entries[0]`, the anchor. Each later entry is a descendant.
 
     A proposal may leave out entries. What an acceptor has accepted has no gap.
@@ -30,21 +31,20 @@ class Chain(msgspec.Struct, frozen=True, array_like=True):
     certificate: Certificate
     entries: tuple[Entry, ...]
 
-    @property
-    def anchor(self) -> Record:
-        return self.entries[0].record
+    if TYPE_CHECKING:
+        anchor: ClassVar[Record]
+        tail: ClassVar[Record]
+        uncommitted_count: ClassVar[int]
+        has_gap: ClassVar[bool]
 
-    @property
-    def tail(self) -> Record:
-        return self.entries[-1].record
-
-    @property
-    def uncommitted_count(self) -> int:
-        return self.tail.slot - self.anchor.slot
-
-    @property
-    def has_gap(self) -> bool:
-        return self.uncommitted_count >= len(self.entries)
+    def __post_init__(self) -> None:
+        """Set the attributes above, which every poll reads. `check_chain` rejects an empty one."""
+        if entries := self.entries:
+            attributes = self.__dict__
+            attributes["anchor"] = anchor = entries[0].record
+            attributes["tail"] = tail = entries[-1].record
+            attributes["uncommitted_count"] = uncommitted_count = tail.slot - anchor.slot
+            attributes["has_gap"] = uncommitted_count >= len(entries)
 
     @property
     def closes_term(self) -> bool:
@@ -89,6 +89,9 @@ class Chain(msgspec.Struct, frozen=True, array_like=True):
     def get_voters(self) -> set[Voter]:
         """Return the acceptors of every uncommitted entry and of the tail's child."""
         return {*self.anchor.child_acceptors, *self.tail.child_acceptors}
+
+    def has_voter_site(self, site: int) -> bool:
+        return site in self.anchor.child_acceptor_sites or site in self.tail.child_acceptor_sites
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):

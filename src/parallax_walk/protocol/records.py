@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated, Any, NamedTuple
 
 import msgspec
 from blake3 import blake3
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from parallax_walk.protocol import record_format_1
 from parallax_walk.protocol.extensible import Extensible, append_unknown_fields, find_unknown_fields
@@ -232,11 +232,29 @@ class Payload(Extensible, frozen=True):
         return Payload
 
 
+class _DerivedFields(msgspec.Struct, frozen=True):
+    """What follows from a record's fields. Every poll reads these, so decoding computes them."""
+
+    format_version: int
+    hash: bytes
+    step_offset: int
+    run: RunStart
+    total_update_count: int
+    # The updates since the start of the run, which its schedules follow.
+    update_count: int
+    position: Position
+    rank: Rank
+    closes_term: bool
+    child_term: int
+    child_ballot: Ballot
+    child_acceptors: Committee
+    child_acceptor_sites: frozenset[int]
+
+
 if TYPE_CHECKING:
 
-    class _RecordAttributes(Payload, Header, frozen=True):  # type: ignore[misc]
-        format_version: int = 0
-        hash: bytes = b""
+    class _RecordAttributes(_DerivedFields, Payload, Header, frozen=True):  # type: ignore[misc]
+        pass
 
 else:
     _RecordAttributes = msgspec.Struct
@@ -245,8 +263,8 @@ else:
 class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):  # type: ignore[misc]
     """The value of one slot. Create one with `create_record` or `replace_fields`.
 
-    `data` encodes the format version, the header and the payload. Their fields, `format_version`
-    and `hash` are attributes of the record.
+    `data` encodes the format version, the header and the payload. Their fields, and those of
+    `_DerivedFields`, are attributes of the record.
     """
 
     data: bytes  # type: ignore[misc]
@@ -286,31 +304,6 @@ class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):  # typ
         )
 
     @property
-    def step_offset(self) -> int:
-        return self.published.step_offset
-
-    @property
-    def run(self) -> RunStart:
-        return self.published.run
-
-    @property
-    def total_update_count(self) -> int:
-        return get_update_count(self.step, self.step_offset)
-
-    @property
-    def update_count(self) -> int:
-        """The updates since the start of the run, which its schedules follow."""
-        return self.total_update_count - self.run.update_offset
-
-    @property
-    def position(self) -> Position:
-        return self.generation, self.slot
-
-    @property
-    def rank(self) -> Rank:
-        return self.generation, self.configuration, self.slot
-
-    @property
     def is_replacement(self) -> bool:
         """Whether the members replaced a committee with this record. Only its author signs it."""
         return self.ballot == self.configuration != INITIAL_BALLOT
@@ -335,22 +328,6 @@ class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):  # typ
     def has_walk_started(self) -> bool:
         """Whether this record or an ancestor names a holder."""
         return self.walk_state_hash != _EMPTY_HASH
-
-    @property
-    def closes_term(self) -> bool:
-        return self.next_acceptors is not None
-
-    @property
-    def child_term(self) -> int:
-        return self.term + self.closes_term
-
-    @property
-    def child_ballot(self) -> Ballot:
-        return INITIAL_BALLOT if self.closes_term else self.ballot
-
-    @property
-    def child_acceptors(self) -> Committee:
-        return self.acceptors if self.next_acceptors is None else self.next_acceptors
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):
@@ -429,8 +406,31 @@ def _decode_attributes(data: bytes) -> dict[str, Any]:
             f"record format {format_version} is above {RECORD_FORMAT_VERSION}; "
             "upgrade parallax-walk"
         )
-    fields = msgspec.structs.asdict(header) | msgspec.structs.asdict(payload)
-    return fields | {"format_version": format_version, "hash": compute_hash(data)}
+    derived = _derive_fields(format_version, compute_hash(data), header, payload)
+    return {**asdict(header), **asdict(payload), **asdict(derived)}
+
+
+def _derive_fields(
+    format_version: int, record_hash: bytes, header: Header, payload: Payload
+) -> _DerivedFields:
+    published, closes_term = payload.published, header.next_acceptors is not None
+    total_update_count = get_update_count(header.step, published.step_offset)
+    acceptors = header.acceptors if header.next_acceptors is None else header.next_acceptors
+    return _DerivedFields(
+        format_version=format_version,
+        hash=record_hash,
+        step_offset=published.step_offset,
+        run=published.run,
+        total_update_count=total_update_count,
+        update_count=total_update_count - published.run.update_offset,
+        position=(header.generation, header.slot),
+        rank=(header.generation, header.configuration, header.slot),
+        closes_term=closes_term,
+        child_term=header.term + closes_term,
+        child_ballot=INITIAL_BALLOT if closes_term else header.ballot,
+        child_acceptors=acceptors,
+        child_acceptor_sites=frozenset([voter.site for voter in acceptors]),
+    )
 
 
 def get_quorum_size(acceptor_count: int) -> int:

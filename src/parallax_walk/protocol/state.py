@@ -156,7 +156,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
 
     @property
     def anchor(self) -> Record:
-        return self.committed.entries[0].record
+        return self.committed.anchor
 
     @property
     def witnessed(self) -> Record:
@@ -169,7 +169,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
     @property
     def awaits_replacement(self) -> bool:
         """Whether this member has promised a configuration whose record it does not have."""
-        return self.witness.promised > self.anchor.configuration
+        return self.witness.promised > self.committed.anchor.configuration
 
     @property
     def needs_rejoin(self) -> bool:
@@ -180,9 +180,14 @@ class ReplicaState(msgspec.Struct, frozen=True):
         return Voter(self.holder.site, self.identity.voter_id)
 
     @property
+    def is_acceptor(self) -> bool:
+        """Whether the committee names `voter`."""
+        return (self.holder.site, self.identity.voter_id) in self.committed.anchor.child_acceptors
+
+    @property
     def is_acceptor_site(self) -> bool:
         """Whether the committee names this site, under its current voter id or an earlier one."""
-        return any(voter.site == self.holder.site for voter in self.anchor.child_acceptors)
+        return self.holder.site in self.committed.anchor.child_acceptor_sites
 
     @property
     def is_stale(self) -> bool:
@@ -192,7 +197,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
     @property
     def is_fenced(self) -> bool:
         """Whether the site must neither vote, nor propose, nor confirm a read."""
-        return self.fork is not None or self.anchor.generation < self.min_generation
+        return self.fork is not None or self.committed.anchor.generation < self.min_generation
 
 
 def create_state(

@@ -27,11 +27,7 @@ def ends_batch(record: Record) -> bool:
 
 def may_vote(state: ReplicaState, ballot: Ballot) -> bool:
     """Return whether this process is an acceptor in `ballot` of the open term."""
-    anchor = state.anchor
-    return state.voter in anchor.child_acceptors or state.resumption == (
-        get_term_id(anchor),
-        ballot,
-    )
+    return state.is_acceptor or state.resumption == (get_term_id(state.anchor), ballot)
 
 
 def can_answer(state: ReplicaState, environment: Environment) -> bool:

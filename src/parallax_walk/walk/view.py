@@ -42,4 +42,4 @@ class NetworkView:
     @property
     def has_majority(self) -> bool:
         """Whether more than half of the members are reachable."""
-        return len(self.reachable) >= self.majority_size
+        return 2 * len(self.reachable) > len(self.members)

@@ -6,7 +6,7 @@ from parallax_walk.engine.consensus.coordinator import Coordinator
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.messages import GapRequest
-from parallax_walk.engine.log.recipients import has_log, list_follower_sites, list_log_sites
+from parallax_walk.engine.log.recipients import has_log, is_follower, is_log_site, list_log_sites
 from parallax_walk.engine.messages import Propose
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.inputs import AcceptLatest, RepeatVotes
@@ -33,9 +33,9 @@ class AcceptorRole:
 
     def poll(self) -> None:
         replica, chain, now = self._replica, self._replica.latest.chain, self._context.get_time()
-        if chain.has_gap and self._context.site in list_follower_sites(self._context, chain):
+        if chain.has_gap and is_follower(self._context, chain):
             self._request_gap(chain)
-        if not chain.uncommitted_count or self._context.site not in list_log_sites(chain):
+        if not chain.uncommitted_count or not is_log_site(chain, self._context.site):
             return
         is_batched = has_log(self._context, chain)
         collector = self._coordinator.find_coordinator() if is_batched else None

@@ -62,6 +62,9 @@ class WeightCatalog:
         self._versions = {item.weights_hash: item for item in self._inventory.versions}
         # The versions that the site lists, whose files may arrive later.
         self.listed_versions: Sequence[Version] = decode_versions(store.read_value(VERSIONS_KEY))
+        # The labels of the committed weights that the anchor and the listed versions name.
+        self._anchor_inputs: object = None
+        self._anchor_labels: list[WeightLabel] = []
         # The disk may be a backup, so all of its files stay until the walk has gone beyond them.
         self._initial_hashes = _sort_by_age(weights.get_file_bases())
         for label in filter(None, map(parse_blob_label, store.list_blobs())):
@@ -193,16 +196,18 @@ class WeightCatalog:
         return is_committed and self._weights.is_stored(label.weights_hash)
 
     def _add_labels(self, state: ReplicaState) -> None:
-        anchor = state.anchor
-        labels = [create_label(version, anchor) for version in self.listed_versions]
-        labels += list_record_labels(anchor)
-        manifest = self._context.manifest
-        recovery = select_history(manifest, anchor).recovery
-        if recovery and not is_history_ambiguous(manifest, anchor):
-            labels += list_record_labels(recovery.record)
-        labels += list_proposal_labels(anchor, [item.record for item in state.uncommitted.values()])
-        merge_labels(self._labels, labels)
-        for version in (state.anchor.published, *self.listed_versions):
+        anchor, manifest = state.anchor, self._context.manifest
+        if (inputs := (anchor, tuple(self.listed_versions), manifest)) != self._anchor_inputs:
+            labels = [create_label(version, anchor) for version in self.listed_versions]
+            labels += list_record_labels(anchor)
+            recovery = select_history(manifest, anchor).recovery
+            if recovery and not is_history_ambiguous(manifest, anchor):
+                labels += list_record_labels(recovery.record)
+            self._anchor_inputs, self._anchor_labels = inputs, labels
+        merge_labels(self._labels, self._anchor_labels)
+        records = [item.record for item in state.uncommitted.values()]
+        merge_labels(self._labels, list_proposal_labels(anchor, records))
+        for version in (anchor.published, *self.listed_versions):
             self._versions[version.weights_hash] = version
 
 

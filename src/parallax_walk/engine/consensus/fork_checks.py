@@ -34,9 +34,9 @@ class ForkChecks:
         distant = self._neighbors.distant_anchor
         if distant is not None and not self._context.topology.is_running(distant[0]):
             self._neighbors.distant_anchor = None
-        anchors, witnessed = self._neighbors.get_anchors(), replica.state.witnessed
-        if any(anchor.election_slot > witnessed.slot for anchor in anchors.values()):
-            replica.apply_input(CheckAncestry(anchors))
+        witnessed = replica.witnessed.anchor
+        if self._neighbors.has_election_after(witnessed.slot):
+            replica.apply_input(CheckAncestry(self._neighbors.get_anchors()))
         if replica.fork is None and self._may_be_stale():
             self._send_request(RequestAncestry((), witnessed.slot))
         if replica.fork is not None and now - self._proof_sent_at >= timeouts.NOTICE_INTERVAL_S:

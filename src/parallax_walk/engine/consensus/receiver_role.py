@@ -12,7 +12,6 @@ from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.weights.fetcher import ENCODED_BYTES_PER_S
 from parallax_walk.engine.weights.server import COPY_PRIORITY
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
 from parallax_walk.protocol.inputs import AcknowledgeSaves
 from parallax_walk.protocol.inventory import create_label
@@ -75,13 +74,16 @@ class ReceiverRole:
         if replica.state.pending_saves and not self.is_quiet:
             fetched = self._target.committed
             replica.apply_input(AcknowledgeSaves(fetched.anchor if fetched else None))
-        saves = replica.state.pending_saves.values()
-        self._protect_staged_saves([save for save in saves if get_diff_hash(save.entry.record)])
-        entries = [save.entry for save in saves if get_diff_hash(save.entry.record) is None]
-        self._require_received_weights(entries)
-        voters = filter(self._context.topology.is_present, chain.anchor.child_acceptors)
+        entries: list[Entry] = []
+        if saves := replica.state.pending_saves.values():
+            self._protect_staged_saves([save for save in saves if get_diff_hash(save.entry.record)])
+            entries += (save.entry for save in saves if get_diff_hash(save.entry.record) is None)
+            self._require_received_weights(entries)
+        else:
+            self._backlog_since = self._unprotected_since = math.inf
+            self._target.committed = None
         # Without a quorum, keep the uncommitted weights: their voters may come back restored.
-        if chain.uncommitted_count and not has_quorum(chain.anchor, voters):
+        if chain.uncommitted_count and not replica.get_committee_status().has_running_quorum:
             entries += chain.entries[1:]
         for entry in entries:
             if not self._weights.is_stored(entry.record.weights_hash):

@@ -84,7 +84,7 @@ class Regenerator:
 
     def _is_regeneration_needed(self) -> bool:
         state = self._replica.state
-        if state.voter not in state.anchor.child_acceptors:
+        if not state.is_acceptor:
             return False
         ballot = self._watchdog.get_candidate_ballot()
         return (

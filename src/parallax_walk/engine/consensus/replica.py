@@ -2,7 +2,8 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from operator import attrgetter
+from itertools import compress
+from operator import attrgetter, is_not
 from typing import Any, NamedTuple, TypeVar, get_args
 
 from parallax_walk.config.manifest_validation import is_retired_index
@@ -53,6 +54,7 @@ _POLLED_FIELDS = (
     "confirmations",
     "replacement",
 )
+_get_polled_values = attrgetter(*_POLLED_FIELDS)
 
 
 class CommitteeStatus(NamedTuple):
@@ -210,7 +212,9 @@ class Replica:
         self.is_caught_up, self.has_rejoined = state.is_caught_up, state.has_rejoined
         self.is_acceptor_site = state.is_acceptor_site
         self.witnessed = state.witness.witnessed
-        self._context.voter, self._context.witnessed = state.voter, state.witnessed
+        self._context.witnessed = self.witnessed.anchor
+        if self._context.voter.voter_id != state.identity.voter_id:
+            self._context.voter = state.voter
 
     def _abandon_records(self, first_slot: int) -> None:
         self.writer.abandon_rows(first_slot)
@@ -251,7 +255,8 @@ class Replica:
                 listener(ready.committed_records)
         if state.witness.witnessed is not old.witness.witnessed:
             self._report_witnessed()
-        changes = [x for x in _POLLED_FIELDS if getattr(state, x) is not getattr(old, x)]
+        is_changed = map(is_not, _get_polled_values(state), _get_polled_values(old))
+        changes = list(compress(_POLLED_FIELDS, is_changed))
         if changes and not (changes == ["witness"] and context.is_idle and _is_routine(old, state)):
             context.request_poll()
 

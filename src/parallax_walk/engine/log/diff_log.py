@@ -16,8 +16,8 @@ from parallax_walk.engine.log.lag import LagMonitor
 from parallax_walk.engine.log.recipients import (
     get_spare_timeout_s,
     has_log,
+    is_follower,
     is_spare_acceptor,
-    list_follower_sites,
     list_log_sites,
 )
 from parallax_walk.engine.log.weight_target import WeightTarget
@@ -141,9 +141,7 @@ class DiffLog:
     def poll(self) -> None:
         chain = self._replica.latest.chain
         context, now = self._context, self._context.get_time()
-        is_log_site = context.site in list_follower_sites(context, chain) and has_log(
-            context, chain
-        )
+        is_log_site = has_log(context, chain) and is_follower(context, chain)
         is_log_site = is_log_site and self._replica.is_caught_up
         self.is_following = is_log_site and not self._is_spare(chain)
         if self.is_following:

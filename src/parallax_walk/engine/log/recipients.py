@@ -19,9 +19,15 @@ MAX_FULL_LOG_MEMBER_COUNT = 16
 
 def has_log(context: Context, chain: Chain) -> bool:
     """Return whether the acceptors of `chain` log diffs, rather than apply each one."""
-    return context.manifest.training.get_lookahead_depth(chain.tail.update_count) > 0 or any(
-        get_diff_hash(entry.record) for entry in chain.entries[1:]
-    )
+    if chain is not context.log_check[0]:
+        depth = context.manifest.training.get_lookahead_depth(chain.tail.update_count)
+        is_logged = depth > 0 or any(get_diff_hash(entry.record) for entry in chain.entries[1:])
+        context.log_check = chain, is_logged
+    return context.log_check[1]
+
+
+def is_log_site(chain: Chain, site: int) -> bool:
+    return site == chain.tail.learner or chain.has_voter_site(site)
 
 
 def list_log_sites(chain: Chain) -> set[int]:
@@ -38,6 +44,15 @@ def list_follower_sites(context: Context, chain: Chain) -> set[int]:
     if has_full_log(context) and has_log(context, chain):
         return list_log_sites(chain) | context.topology.static_view.members
     return list_log_sites(chain)
+
+
+def is_follower(context: Context, chain: Chain) -> bool:
+    """Return whether this site is one of `list_follower_sites`."""
+    return is_log_site(chain, context.site) or (
+        has_full_log(context)
+        and has_log(context, chain)
+        and context.site in context.topology.static_view.members
+    )
 
 
 def list_recipient_sites(context: Context, chain: Chain) -> set[int]:

@@ -18,6 +18,7 @@ from parallax_walk.protocol.reservations import Guarantee, Reading, ReleasePermi
 RETRY_INTERVAL_S = 2.0
 # Another site's result waits this long for the end of a turn, and then gets a record of its own.
 MAX_TURN_WAIT_S = 1.0
+_EMPTY_ENTRY = SiteEntry()
 
 
 class Reservations:
@@ -41,7 +42,7 @@ class Reservations:
 
     @property
     def own_entry(self) -> SiteEntry:
-        return self.stored.table.entries.get(self._site_id, SiteEntry())
+        return self.stored.table.entries.get(self._site_id, _EMPTY_ENTRY)
 
     @property
     def permit(self) -> ReleasePermit:

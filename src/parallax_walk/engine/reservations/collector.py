@@ -43,6 +43,8 @@ class Collector:
         context.network.subscribe(BatchStored, self._receive_acknowledgement)
 
     def poll(self) -> None:
+        if not (self._pending or self._requests):
+            return
         elapsed_s = self._context.get_time() - self._sent_at
         if self._pending and self._pending.batch.parent_id != self._list_ancestor_ids()[0]:
             # Another batch has taken its position. The sites repeat their requests.

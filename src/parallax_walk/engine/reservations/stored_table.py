@@ -84,10 +84,10 @@ class StoredTable:
         table, batch_id = self.table, self._replica.witnessed.anchor.reservation_batch_id
         lacks_tables = not table.state.has_earlier_entries and self._poll_earlier_entries()
         is_complete = table.check_completeness(batch_id)
-        deadline = min(self._gap_deadline, self._context.get_time() + GAP_TIMEOUT_S)
-        self._gap_deadline = (
-            deadline if self._replica.has_rejoined and not is_complete else math.inf
-        )
+        if self._replica.has_rejoined and not is_complete:
+            self._gap_deadline = min(self._gap_deadline, self._context.get_time() + GAP_TIMEOUT_S)
+        else:
+            self._gap_deadline = math.inf
         if not is_complete:
             self.request_table(table.list_lineage(batch_id))
         elif lacks_tables:

@@ -32,6 +32,11 @@ class CongestionMonitor:
         self._late_since: dict[int, float] = {}
         self._saturated_at: dict[int, float] = {}
 
+    @property
+    def has_late_samples(self) -> bool:
+        """Whether any round trip has ever been too long. Otherwise no link is congested."""
+        return bool(self._late_at or self._unrecorded_neighbors)
+
     def get_echo_time(self, neighbor: int, now: float) -> float | None:
         """Return the send time of the last status of `neighbor`, plus its hold time here."""
         if neighbor not in self._timestamps:

@@ -36,6 +36,7 @@ class LinkState:
         self._topology = context.topology
         self._neighbors = neighbors
         self._own = Advertisement(context.site, 1, context.holder.boot_id, 0, boot_rank)
+        self._own_fields = msgspec.structs.asdict(self._own)
         self._topology.merge(self._own)
         # The sites whose advertisements changed, each with the neighbor that sent the change.
         self._unsent: dict[int, int] = {}
@@ -48,7 +49,7 @@ class LinkState:
     def advertise(self, **fields: Any) -> None:
         """Update this site's advertisement, and flood it if it changed."""
         fields["slow_links"] = self._context.network.throughput.slow_links
-        if all(getattr(self._own, name) == value for name, value in fields.items()):
+        if fields.items() <= self._own_fields.items():
             self._limiter.withdraw_hints(fields.keys())
             return
         fields = self._limiter.limit_fields(self._own, fields)
@@ -73,6 +74,7 @@ class LinkState:
 
     def _replace_own(self, sequence: int, **fields: Any) -> None:
         old, self._own = self._own, msgspec.structs.replace(self._own, sequence=sequence, **fields)
+        self._own_fields = msgspec.structs.asdict(self._own)
         self._limiter.record_change(old, self._own)
         self._topology.merge(self._own)
         self._unsent[self._own.site] = self._own.site

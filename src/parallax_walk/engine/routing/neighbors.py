@@ -19,6 +19,15 @@ class Neighbors:
             anchors.setdefault(process.site, anchor)
         return anchors
 
+    def has_election_after(self, slot: int) -> bool:
+        """Return whether the newest election of one of `get_anchors` follows `slot`."""
+        for status in self.statuses.values():
+            if status is not None and status.committed.anchor.election_slot > slot:
+                return True
+        if self.distant_anchor is None:
+            return False
+        return self.get_anchors()[self.distant_anchor[0].site].election_slot > slot
+
     def list_live(self) -> list[int]:
         return sorted(self.statuses)
 

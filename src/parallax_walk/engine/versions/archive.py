@@ -125,7 +125,8 @@ class Archive:
         if now >= self._update_at:
             self._update_at = now + UPDATE_INTERVAL_S
             self._update_versions()
-        self._download_versions()
+        if self._downloads or self._missing or self._incoming:
+            self._download_versions()
         self.broadcast.poll()
         if now >= self._scrub_at:
             self._scrub_at = now + self._get_scrub_interval_s()

@@ -167,12 +167,14 @@ class Evaluations:
         return max(MIN_TIMEOUT_S, interval_s, 2 * visit_s) + 4 * self._weights.get_stall_timeout_s()
 
     def _should_evaluate(self, current: Evaluation) -> bool:
-        context, now, timeout_s = self._context, self._context.get_time(), self._get_timeout_s()
-        own_report = current.reports.get(context.site)
+        context, own_report = self._context, current.reports.get(self._context.site)
+        if own_report is not None and own_report.measurement is not None:
+            return False
         if current.is_running or not self._weights.has_version(current.version.weights_hash):
             return False
+        now, timeout_s = context.get_time(), self._get_timeout_s()
         if own_report is not None:
-            return own_report.measurement is None and now - current.failed_at >= timeout_s
+            return now - current.failed_at >= timeout_s
         # Each failure or abstention adds an evaluator. Each timeout adds as many as at first.
         timeout_count = min(LAST_TIMEOUT_COUNT, int((now - current.started_at) / timeout_s))
         count = current.plan.evaluator_count * (1 + timeout_count)

@@ -27,8 +27,10 @@ class RunStarter:
 
     def poll(self, anchor: Record) -> None:
         context = self._context
-        since = min(self._waiting_since, context.get_time())
-        self._waiting_since = since if is_run_pending(context.manifest, anchor) else math.inf
+        if is_run_pending(context.manifest, anchor):
+            self._waiting_since = min(self._waiting_since, context.get_time())
+        else:
+            self._waiting_since = math.inf
 
     def get_due_order(self, parent: Record, is_finished: bool) -> Rollback | None:
         """Return the order that starts the manifest's run after `parent`, or None to wait.

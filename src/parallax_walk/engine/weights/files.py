@@ -95,9 +95,9 @@ class WeightFiles:
 
     @property
     def is_disk_slow(self) -> bool:
-        oldest = next(iter(self._queue.values()), None)
-        is_behind = oldest is not None and self._context.get_time() > oldest.overdue_at
-        return is_behind or self._context.disk.is_slow
+        if self._queue and self._context.get_time() > next(iter(self._queue.values())).overdue_at:
+            return True
+        return self._context.disk.is_slow
 
     @property
     def queue_length(self) -> int:

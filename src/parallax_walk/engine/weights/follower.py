@@ -77,9 +77,8 @@ class Follower:
     def follow_chain(self, chain: Chain, is_caught_up: bool) -> None:
         tail, site = chain.tail, self._context.site
         self._fetcher.observe_versions(tail.staged.weights_hash, tail.published.weights_hash)
-        is_acceptor = site in dict(chain.get_voters())
         self._cache.is_acceptor = is_acceptor = (
-            is_acceptor and self._context.get_time() >= self._spare_until
+            chain.has_voter_site(site) and self._context.get_time() >= self._spare_until
         )
         if has_log(self._context, chain):
             return

@@ -49,6 +49,11 @@ class UpdateCheck:
 
         A record that an election had to adopt may be committed, so refusing it would end the walk.
         """
+        if not (
+            self._refused_hashes or (self._cache.is_acceptor and proposal.chain.uncommitted_count)
+        ):
+            self.blocked_hashes.clear()
+            return
         records = [entry.record for entry in proposal.chain.get_linked_prefix().entries]
         if self._cache.is_acceptor and any(x.visit and not x.visit.diff_hash for x in records[1:]):
             self._check_updates(records)
