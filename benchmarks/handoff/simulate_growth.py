@@ -3,7 +3,8 @@
     python -m benchmarks.handoff.simulate_growth --updates 100000
 
 Memory is the size of the objects that an engine references, by the component that reaches them
-first. Each value is the largest of the sites. The simulator's checker is off.
+first. Each value is the largest of the sites. The simulator's checker is off. The last site
+prunes no row, as under the default retention. Its ledger is listed apart, and audited at the end.
 """
 
 import argparse
@@ -15,9 +16,11 @@ from types import FunctionType, ModuleType
 import msgspec
 
 from benchmarks.handoff.simulate_data_plane import IgnoredCalls
+from parallax_walk.admin.audit import audit_rows
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.testbed.scenario import Readers, create_scenario
+from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
 
@@ -56,11 +59,23 @@ def print_sample(world):
     for host in world.hosts.values():
         sizes = measure_components(host)
         memory, total_size = memory | sizes, max(total_size, sizes.total())
-        disk |= measure_disk(host.store)
+        sizes = measure_disk(host.store)
+        if host.site == len(world.hosts) - 1:
+            sizes["full_ledger"] = sizes.pop("ledger")
+        disk |= sizes
     largest = {name: size // 1000 for name, size in memory.most_common(LISTED_COMPONENT_COUNT)}
     stored = {name: size // 1000 for name, size in disk.items()}
     count = world.event_counts["saved"]
     print(f"{count} saves: memory {total_size // 1000} kB {largest}, disk kB {stored}", flush=True)
+
+
+def print_audit(world):
+    host = world.hosts[len(world.hosts) - 1]
+    rows = host.store.read_rows(1, len(host.store.rows))
+    report = audit_rows(rows, [world.manifest], verify=host.verify_signature)
+    print(report)
+    if report.errors or report.gaps or report.first_slot != 1:
+        raise SystemExit("the audit does not cover the whole run")
 
 
 def main():
@@ -79,6 +94,9 @@ def main():
     )
     gc.set_threshold(200_000, 100, 1000)
     world = Simulation(schedule)
+    disk = world.machines[-1].disk = SimulatedDisk(world.machines[-1].disk.store_id)
+    disk.mark_continuous()
+    disk.sync()
     world.checker = IgnoredCalls()
     world.checker.check_batch = lambda *arguments: arguments[-1]
     world.start()
@@ -89,6 +107,7 @@ def main():
             if world.event_counts["saved"] == count:
                 raise SystemExit(f"no save for 10 s after {count}: {dict(world.event_counts)}")
         print_sample(world)
+    print_audit(world)
 
 
 if __name__ == "__main__":
