@@ -29,11 +29,16 @@ class DiffStager:
         self._owed_times: dict[Holder, list[float]] = {}
         # The sites whose receipts for the newest diff showed that their logs are up to date.
         self.current_sites: set[int] = set()
+        # The view and the chain under which the diff has its quorum, and no site still needs it.
+        self._settled_inputs: tuple[object, object] | None = None
         context.network.subscribe(DiffReceipt, self._receive_receipt)
 
     def require_staged(self, diff_hash: bytes, diff: bytes) -> bool:
         """Return whether a quorum of acceptors has checked `diff`. Callers repeat the call."""
         context, chain = self._context, self._replica.latest.chain
+        view, settled = context.topology.get_view(), self._settled_inputs
+        if settled and settled[0] is view and settled[1] is chain and diff_hash == self._diff_hash:
+            return True
         if diff_hash != self._diff_hash:
             self._diff_hash, self._resend_count, self._sent_at = diff_hash, 0, context.get_time()
             for sites in (self._recipients, self._receipts, self.current_sites):
@@ -41,7 +46,7 @@ class DiffStager:
         is_staged = self._has_quorum()
         if not is_staged and self._is_overdue(len(diff)):
             self._recipients, self._resend_count = set(self._receipts), self._resend_count + 1
-        sites = list_recipient_sites(context, chain) & context.topology.get_view().reachable
+        sites = list_recipient_sites(context, chain) & view.reachable
         holders, now = list(map(context.topology.get_holder, sorted(sites))), context.get_time()
         self._owed_times = {
             holder: [t for t in self._owed_times.get(holder, ()) if now - t < OWED_TIMEOUT_S]
@@ -66,6 +71,8 @@ class DiffStager:
             self._pool.add_diff(
                 diff_hash, diff, context.site if context.holder in recipients else None
             )
+        is_settled = is_staged and self._recipients.issuperset(holders)
+        self._settled_inputs = (view, chain) if is_settled else None
         return is_staged
 
     def send_to_receiver(self, diff_hash: bytes, diff: bytes, receiver: Holder) -> None:

@@ -36,6 +36,7 @@ class Reservations:
         # The entry that is not witnessed yet, and this site's entries in the announced batches.
         self._request: SiteEntry | None = None
         self._batched_entries: dict[int, SiteEntry] = {}
+        self._confirmed_key: object = None
         self._sent_at = -math.inf
         self._urgent_batch_id: int | None = None
         context.network.subscribe(BatchAnnouncement, self._receive_announcement)
@@ -90,8 +91,9 @@ class Reservations:
     def poll(self) -> None:
         self.stored.poll()
         self._collector.poll()
-        if self._batched_entries:
+        if self._batched_entries and self._get_confirmation_key() != self._confirmed_key:
             self._confirm_entries()
+            self._confirmed_key = self._get_confirmation_key()
         for listener in self.poll_listeners:
             listener()
         if self._request and self._context.get_time() - self._sent_at >= RETRY_INTERVAL_S:
@@ -120,6 +122,14 @@ class Reservations:
             context.network.send(min(sites), ReservationRequest(entry, self.is_result_waiting))
         else:
             self._sent_at = -math.inf
+
+    def _get_confirmation_key(self) -> object:
+        """Return what changes with each input of `_confirm_entries`. Both dicts grow at the end."""
+        return (
+            self._replica.witnessed.anchor.reservation_batch_id,
+            next(reversed(self.stored.table.state.parent_ids), None),
+            next(reversed(self._batched_entries), None),
+        )
 
     def _confirm_entries(self) -> None:
         witnessed_id = self._replica.witnessed.anchor.reservation_batch_id
