@@ -39,8 +39,8 @@ for pythia-14m. distilgpt2 has six times the weights, and so far less of that bi
 
 ## Result
 
-[The manual](../docs/learning.md#with-lookahead) has the table. The mean loss on text meets the goal under skew by region and speed, and misses it by 0.011 under skew by size. The worst tenth
-misses it by 0.01 to 0.04 in four cases of six. pythia-14m's labels miss it in all four. The margin is about that of the noise wherever it is met.
+[The manual](../docs/learning.md#with-lookahead) has the table. With three seeds, the mean loss on text reaches the goal after 4,080, 4,160 and 4,460 visits under skew by region, speed and size, or a modeled 39.9, 40.3 and 41.8 minutes. That is within 120 turnarounds, and at or just over the 40 minutes.
+The worst tenth misses it by 0.009 to 0.015 there, and by 0.04 with SmolLM2. pythia-14m's labels miss it in all four cases. The margin is about that of the noise wherever it is met.
 
 - **Two corrections.** The first results had the regions in a strict cycle and exact checkpoints. The later ones (`run_share=0.42`) have the product's tours, and most have its rounding. The mean on text did not change.
   The worst tenth was first reported as met after 4,160 visits, but the three seeds' stored curves end in a tie, at 4.192.
@@ -49,11 +49,14 @@ misses it by 0.01 to 0.04 in four cases of six. pythia-14m's labels miss it in a
 - **Real nodes.** 18 nodes made by the production commands trained pythia-14m on full batches of 256, with one topic at each site (`benchmarks.learning.default_consortium`, b6614c0b). Their published versions had a loss of
   3.969, 3.878, 3.830 and 3.800 after 89, 162, 246 and 328 visits. The shipped sequential visits, in one process on the same notes, had 3.949, 3.876, 3.831 and 3.824 after 72, 144, 252 and 288. That is one run each,
   and a tenth of the goal's length. The nodes shared three cores with other work: visits took 19 s on average, seven failed, and 10.6 of the 18 sites computed at once.
-- **The turnaround of 21.5 s is optimistic.** Besides that figure, the simulated engine with 600 sites and 20 s visits saved 51 updates in its first 200 s, where this model has about 60. It was too slow to run further.
+- **The assumed turnaround of 21.5 s was optimistic, and the times now use 22.4 s.** 180 real nodes on 16 cores ran `parallax bench --lookahead-depth 49` for 190 s, on the scenario of
+  `benchmarks.handoff.create_scenario --sites 180 --sites-per-region 30 --adapter-mb 16 --train-ms 20000 --requests-per-s 3 --private` (d79f1dc8, one run). Measured from every 25th update, 50 further updates took 21.5 to 23.4 s
+  after update 150, with a mean of 22.4 s. Before that they took 22 to 36 s, with a mean of 28 s, probably because slow sites are not yet known. The first round of 600 sites is about 36 turnarounds, so that would add about 3 minutes.
+  The simulated engine with 600 sites and 20 s visits saved 51 updates in its first 200 s, where this model has about 60 at 21.5 s. It was too slow to run further.
 - **Small consortia** lose a little at first. The text loss after 400 and 800 visits was 3.689 and 3.602 with 6 sites, against 3.679 and 3.585 sequentially. With 24 sites it was 3.740 and 3.601 against
   3.678 and 3.589, and at a sparsity of 16 it was 3.955 and 3.829 against 3.931 and 3.854. Those 800 visits took 130 turnarounds with 6 sites, and 47 with 24.
 - **A long run** of 52,000 visits on text, with 1 row, reached a depth of 255 in 402 turnarounds and a loss of 3.29. It had the full depth at every score.
-- **Not run:** further seeds under skew by size or speed, and the long run, the small consortia and distilgpt2 with the product's tours and rounding.
+- **Not run:** further seeds for labels under skew by speed and for the other models, and the long run, the small consortia and distilgpt2 with the product's tours and rounding.
 
 ## Rules that lost
 
@@ -110,7 +113,36 @@ A forward pass selects the rows with errors (`screen=1`), which nearly halves a 
 | A grid half as wide, in two runs | 0.231, 0.237 | 0.189, 0.178 | 0.180 |
 
 None closes the gap, so the rule is unchanged. **"Labels prefer less noise" was at most half right:** for the first 2,000 visits every lower rate is behind, in proportion to the sum of the rates. The walk oscillates
-for its first 800 visits, but preventing that gained nothing. The finer grid costs 45% more bytes in each diff. Skew by size is worst, with or without rounded checkpoints, and its cause is unknown.
+for its first 800 visits, but preventing that gained nothing. The finer grid costs 45% more bytes in each diff. Skew by size is worst, with or without rounded checkpoints: three seeds end at 0.221 against 0.186. Its cause on labels is unknown.
+
+## Skew by size, and the worst tenth
+
+Rounding was the largest known loss, so the question was whether its damage can be removed without more bits. `cohorts/error_feedback.py` moves each weight's rounding error out of the preconditioner's steep directions, as
+GPTQ does: along the width with the gains of a Riccati recursion, and along the rank with a Cholesky factor. Measured on three steps of pythia-14m after 300 visits, as the divergence of its predictions that the error alone causes:
+
+| Rounding | Millinats a token | Bits a weight |
+|---|---|---|
+| Nearest, as shipped | 0.27, 0.24, 0.22 | 2.08 |
+| Feedback along the width | 0.22, 0.19, 0.15 | 2.09 |
+| Feedback along the rank | 0.22, 0.20, 0.20 | 2.09 |
+| Both | 0.18, 0.16, 0.12 | 2.10 |
+| Nearest, on a grid half as wide | 0.04, 0.05, 0.04 | 3.04 |
+
+Segments of 128 weights were no better than those of 32. On distilgpt2 the noise of bfloat16 hid all differences. Whole runs on text with skew by size, 16 rows and three seeds:
+
+| | Measured visits, modeled turnarounds and minutes to the goal | Loss after 4,100 to 4,500 visits | Worst tenth |
+|---|---|---|---|
+| The goal | 4,500, 120, 40 | 3.448 | 4.179 |
+| **The shipped rule** | 4,460, 112, 42 | 3.449 | 4.194 |
+| `error_feedback=1` | 4,140, 108, 40 | 3.441 | 4.187 |
+| `grid_ratio=0.5` | 3,430, 97, 36 | 3.430 | 4.176 |
+
+- **Error feedback stays in the benchmark.** It removes about 40% of the damage and gains 0.008, which is within the noise, and the first seed gained nothing. It takes 256 sequential passes over slices of the update, or 12 ms for 98,000 weights.
+- **The finer grid meets the goal,** the worst tenth's narrowly, and gained on every seed. It is not the default: each diff grows by 46% for the whole run, it did not close the gap on labels, and these runs cover one model, one skew and a sparsity of 1.
+  A finer grid for only the first 10,000 steps, while the token is slow anyway, would avoid most of that cost. It changes the schedule of the grid, which all sites share, and was not built.
+- **The miss by size was partly one seed's.** That seed missed by 0.011, and the other two did not. What all three share is that the smallest sites' topic ends 0.035 to 0.062 above the sequential walk's, while the others end 0.01 below it on average.
+  A step's share of signal follows the site's size. The baseline may be flattered here, because the sampling noise of its 16 rows lowers the rate of large sites most. That was not tested.
+- **The worst tenth is in effect the hardest topic,** of which a single run's loss varies by about 0.04. Its remaining miss of 0.01 is too small for three seeds to tell from a tie, but has the same sign under all three skews.
 
 ## Rounded checkpoints
 
@@ -170,22 +202,23 @@ The last row is its price. A discount that fades as the level falls was meant to
 
 ![Modeled time against visits](lookahead-momentum.png)
 
-`python -m benchmarks.learning.cohorts.plot` draws this, for pythia-14m's text. Visits are measured. Minutes are modeled, with turnarounds of 21.5 s, an adapter of 21 million weights and a token of 18.5 updates a second,
+`python -m benchmarks.learning.cohorts.plot` draws this, for pythia-14m's text. Visits are measured. Minutes are modeled, with turnarounds of 22.4 s for the walk and 21.5 s for FedAdam, an adapter of 21 million weights and a token of 18.5 updates a second,
 which limits no row. The runs other than `auto` have 3 or 4 rows and one seed, so they are a little pessimistic.
 
 | | Visits | Turnarounds | Minutes | With a server of 1 Gb/s | 1 Gb/s and 4 bits | 10 Gb/s |
 |---|---|---|---|---|---|---|
-| `auto` | 4,030 | 107 | 38 | | | |
-| Depth 64 | 6,500 | 103 | 37 | | | |
-| Depth 128 | 9,900 | 79 | 28 | | | |
-| Depth 256 | 15,600 | 63 | 23 | | | |
-| A prototype of depth 256, with exact checkpoints and no loop | 13,800 | 54 | 19 | | | |
+| `auto`, with exact checkpoints | 4,040 | 107 | 40 | | | |
+| Depth 64 | 6,500 | 103 | 38 | | | |
+| Depth 128 | 9,900 | 79 | 29 | | | |
+| Depth 256 | 15,600 | 63 | 24 | | | |
+| A prototype of depth 256, with exact checkpoints and no loop | 13,800 | 54 | 20 | | | |
 | FedAdam, 64 a round | 5,700 | 89 | | 48 | 40 | 34 |
 | FedAdam, 128 | 6,400 | 50 | | 36 | 27 | 20 |
 | FedAdam, 256 | 9,700 | 38 | | 41 | 27 | 16 |
 
 FedAdam has Nesterov momentum of 0.7, rates of 2, 3 and 3, and the threshold of 0.05. Each was run once, without a further sweep. It is far stronger than the earlier baseline, and needs fewer turnarounds and visits than any
-fixed depth. **Depth 256 takes 0.63 of its best time at 1 Gb/s, for a goal of half,** and 2.4 times its visits. That needs a token of 12 updates a second, which has not been measured with that adapter. At the 9.7 that real nodes
+fixed depth. **Depth 256 takes 0.66 of its best time at 1 Gb/s, for a goal of half,** and 2.4 times its visits. Half would be 48 turnarounds. The limit is learning per turnaround: even FedAdam, whose gradients are not stale, needs 38.
+The 24 minutes need a token of 11 updates a second, which has been [simulated](rounded-checkpoints.md) but not measured with that adapter. At the 9.7 that real nodes
 reached with a smaller one (d71f9a54), it takes 27 minutes, or 0.75.
 
 **The rule of a fixed depth.** It had a sum of 1 and no momentum. It now has the sum of `auto`, and a momentum that rises with the loss of rate, up to 0.8. Its rate follows the manifest's depth, so the control loop lowers the sum by lowering the depth.

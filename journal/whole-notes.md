@@ -30,7 +30,7 @@ Inference has a lower priority than training, and got a tenth of a core on the s
 
 ## Speed
 
-The target was 0.9 of PEFT's useful tokens a second and twice Opacus's. It is missed at 1,024 and 4,096 tokens, and Opacus's at every length: docs/private-step.md has the table. Two requests for a GPU got none.
+The target was 0.9 of PEFT's useful tokens a second and twice Opacus's. It is missed at 1,024 and 4,096 tokens, and Opacus's at every length: docs/private-step.md has the table. No request for a GPU got one.
 
 All figures are measured on one thread of a busy Intel Xeon, with four layers of SmolLM2-135M. Seconds of CPU time for one row, alternating:
 

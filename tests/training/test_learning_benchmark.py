@@ -8,7 +8,7 @@ import pytest
 import transformers
 from tokenizers import ByteLevelBPETokenizer
 
-from benchmarks.learning.cohorts import arm, measurement, problem
+from benchmarks.learning.cohorts import arm, error_feedback, measurement, problem
 from benchmarks.learning.consortium import base_model, report
 from benchmarks.learning.consortium.environment import TOPIC_COUNT, Environment
 from benchmarks.learning.consortium.measurement import generate_lines
@@ -60,10 +60,18 @@ def test_short_walk_is_scored_charged_and_reported(corpora_directory, tmp_path, 
         assert sum(last["loss"]) < sum(first["loss"])
 
 
-@pytest.mark.parametrize("options", ["sites=16", "depth=15 screen=1 run_share=1 rounding_share=1"])
+@pytest.mark.parametrize(
+    "options",
+    [
+        "sites=16",
+        "depth=15 screen=1 run_share=1 rounding_share=1",
+        "sites=16 error_feedback=1 grid_ratio=0.5 sparsity=2",
+    ],
+)
 def test_cohorts_learn_with_the_shipped_rule(corpora_directory, monkeypatch, options):
     monkeypatch.setattr(problem, "NOISE_POOL_SIZE", 1 << 16)
     monkeypatch.setattr(measurement, "SCORE_INTERVALS", (4, 4))
+    monkeypatch.setattr(error_feedback, "SEGMENT_LENGTH", 8)
     [run] = arm.parse_arms(f"system=auto model=test visits=40 rows=2 {options}")
     first, *_, last = measurement.generate_lines(run, corpora_directory)
     assert last["turnarounds"] < last["visits"] / 4

@@ -40,6 +40,10 @@ class Arm(NamedTuple):
     depth: int = 0
     # The starting weights are rounded with the error variance of this share of `depth` updates.
     rounding_share: float = 0.0
+    # `training.grid_ratio`, and whether `ErrorFeedback` rounds the updates. It gains too little for
+    # its cost: see journal/lookahead-momentum.md.
+    grid_ratio: float = 1.0
+    error_feedback: int = 0
 
     # For "prototype" and "fedadam". A round of FedAdam starts `min_depth` visits.
     min_depth: int = 1

@@ -14,9 +14,10 @@ from matplotlib import pyplot
 from benchmarks.learning.cohorts import report
 from benchmarks.learning.cohorts.arm import Arm
 
-# The visit, plus a commit of 0.3 s, a download of 1 s and an upload of 0.2 s. A client of FedAdam
-# gets the same, although its transfers are larger.
-TURNAROUND_S = 21.5
+# Measured on real nodes with visits of 20 s: see journal/lookahead-momentum.md.
+TURNAROUND_S = 22.4
+# The visit, plus a commit of 0.3 s, a download of 1 s and an upload of 0.2 s.
+FEDADAM_TURNAROUND_S = 21.5
 WEIGHT_COUNT = 21e6
 # The server's Gb/s, and its bits for each weight. Uploads overlap the downloads, so they are free.
 SERVERS = {"1 Gb/s": (1, 8), "1 Gb/s, 4 bits": (1, 4), "10 Gb/s": (10, 8)}
@@ -24,8 +25,9 @@ SERVERS = {"1 Gb/s": (1, 8), "1 Gb/s, 4 bits": (1, 4), "10 Gb/s": (10, 8)}
 
 def estimate_time_s(crossing, token_rate, send_s=0.0):
     """A round of FedAdam ends one turnaround after its last download has left the server."""
-    time_s = crossing.turnarounds * TURNAROUND_S + crossing.visits * send_s
-    return time_s if send_s else max(time_s, crossing.visits / token_rate)
+    if send_s:
+        return crossing.turnarounds * FEDADAM_TURNAROUND_S + crossing.visits * send_s
+    return max(crossing.turnarounds * TURNAROUND_S, crossing.visits / token_rate)
 
 
 def get_site_count(arm):

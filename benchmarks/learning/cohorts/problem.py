@@ -11,6 +11,7 @@ import torch
 from msgspec.structs import replace
 from transformers import AutoTokenizer
 
+from benchmarks.learning.cohorts.error_feedback import ErrorFeedback
 from benchmarks.learning.cohorts.schedule import split_list
 from benchmarks.learning.consortium.base_model import MODELS, write_small_model
 from benchmarks.learning.consortium.environment import TOPIC_COUNT
@@ -92,6 +93,7 @@ class Problem:
             rate = arm.rate * self.training.learning_rate
             tolerance = arm.margin * rate or arm.rate * self.training.delay_tolerance
             self.training = replace(self.training, learning_rate=rate, delay_tolerance=tolerance)
+            self.training = replace(self.training, grid_ratio=arm.grid_ratio)
         privacy = replace(self.training.privacy, sparsity=arm.sparsity or None)
         self.training = replace(self.training, privacy=privacy, lookahead_depth=arm.depth or "auto")
         self._model = pin_model(str(directory / "model"), dtype=dtype, seed=arm.seed)
@@ -100,6 +102,9 @@ class Problem:
         topics = load_largest_topics(arm, corpora_directory)
         self._scorer = Scorer(Run(task=arm.task), directory / "model", dtype, topics)
         self._clipper = clipping.RowClipper(self._model)
+        self.error_feedback = None
+        if arm.error_feedback:
+            self.error_feedback = ErrorFeedback(self._clipper, self.create_initial_values())
         self._rows_per_visit, self._screens_rows = arm.rows, arm.screen
         torch.manual_seed(arm.seed)
         self._noise = torch.randn(NOISE_POOL_SIZE + self.spec.parameter_count)

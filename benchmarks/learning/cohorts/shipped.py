@@ -15,13 +15,15 @@ from parallax_walk.training.rounding import round_change
 from parallax_walk.training.trainer import VisitRequest
 from parallax_walk.training.update_limit import check_update, compute_norm_limit
 
-# The variance that an update adds to each weight that it changes, in squared grid steps.
+# The variance that an update adds to each weight that it changes, in squared grid steps of
+# `grid_ratio=1`.
 UPDATE_VARIANCE = 0.9
 
 
 def round_checkpoint(training, values, step, update_count):
     """Round `values` with the error variance of `update_count` updates."""
     variance = update_count * UPDATE_VARIANCE / step_size.get_sparsity(training, len(values))
+    variance /= training.grid_ratio**2
     if (multiple := round(math.sqrt(1 + 12 * variance))) == 1:
         return values
     grid_step = (
@@ -39,6 +41,8 @@ def run_auto(arm, problem, schedule):
         depth = min(depth, 1 + MAX_INITIAL_DEPTH + step)
         start = round_checkpoint(training, values, step, arm.rounding_share * depth)
         visits = schedule.start_visits(depth)
+        if problem.error_feedback and visits:
+            problem.error_feedback.update_rank_gains(start)
         threshold = step_size.get_damping_threshold(step, momentum.MIN_DAMPING_THRESHOLD)
         for visit, direction, mask in problem.generate_directions(start, visits, threshold):
             arguments = start.numpy(), 1.0, training, visit.step, visit.position, math.inf
@@ -73,6 +77,8 @@ def run_visit(problem, visit, request, previous, direction, indices):
         direction = torch.from_numpy(gather_blocks(direction.numpy(), indices))
     overshoot = rule.finish_change(direction.mul_(rate * rule.rate_share))
     grid_step = rule.rate_share * step_size.get_grid_step(training, count, step)
+    if problem.error_feedback:
+        problem.error_feedback.round_blocks(direction, grid_step, indices)
     update = round_change(direction, grid_step, indices)
     check_update(update, compute_norm_limit(training, count, step, 1, age))
     change = update.deltas * np.float32(grid_step)
