@@ -33,6 +33,8 @@ class Collector:
         self._replica = replica
         self._stored = stored
         self._requests: dict[int, ReservationRequest] = {}
+        # Those of the pending batch.
+        self._batched_requests: dict[int, ReservationRequest] = {}
         # The newest announcement from any site, and this site's next one.
         self._announcement: BatchAnnouncement | None = None
         self._pending: BatchAnnouncement | None = None
@@ -46,9 +48,7 @@ class Collector:
         if not (self._pending or self._requests):
             return
         elapsed_s = self._context.get_time() - self._sent_at
-        if self._pending and self._pending.batch.parent_id != self._list_ancestor_ids()[0]:
-            # Another batch has taken its position. The sites repeat their requests.
-            self._pending = None
+        self._requeue_displaced_requests()
         if self._pending is not None:
             if elapsed_s >= RETRY_INTERVAL_S:
                 self._propose_batch(self._pending.batch)
@@ -69,6 +69,12 @@ class Collector:
         if holder is not None and self._announcement is not None:
             self._context.network.send(holder.site, replace(self._announcement, is_urgent=True))
 
+    def _requeue_displaced_requests(self) -> None:
+        """Another collector's batch can take the position of the pending one."""
+        if self._pending and self._pending.batch.parent_id != self._list_ancestor_ids()[0]:
+            self._pending, self._requests = None, self._batched_requests | self._requests
+            self._context.request_poll()
+
     def _get_interval_s(self) -> float:
         member_count = len(self._context.topology.static_view.members)
         return min(MAX_BATCH_INTERVAL_S, BATCH_INTERVAL_PER_SITE_S * member_count)
@@ -86,7 +92,7 @@ class Collector:
         batch = Batch(context.create_id(), ancestor_ids[0], step_offset, entries)
         is_urgent = any(item.is_urgent for item in requests.values())
         self._pending = BatchAnnouncement(batch, ancestor_ids, is_urgent)
-        self._requests, self._stored_sites = {}, set()
+        self._batched_requests, self._requests, self._stored_sites = requests, {}, set()
         self._propose_batch(batch)
         context.host.clock.call_later(1.01 * self._get_interval_s(), context.request_poll)
 
@@ -109,6 +115,7 @@ class Collector:
             writer.call_when_stored(partial(self._context.network.send, origin, reply))
 
     def _receive_acknowledgement(self, origin: int, message: BatchStored) -> None:
+        self._requeue_displaced_requests()
         if self._pending is None or message.batch_id != self._pending.batch.batch_id:
             return
         self._stored_sites.add(origin)
