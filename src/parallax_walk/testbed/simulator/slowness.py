@@ -72,7 +72,9 @@ class SlownessChecker:
             return
         for holder, paid_at_ms, _ in penalties:
             if paid_at_ms != debts.get(holder) and not (
-                self._has_stalled(holder.site) or self._was_delayed(record, proposed_at)
+                self._has_stalled(holder.site)
+                or self._has_delayed_links(holder.site)
+                or self._was_delayed(record, proposed_at)
             ):
                 raise ViolationError(
                     f"P5: slot {record.slot} charges site {holder.site} without a delay"
@@ -85,6 +87,11 @@ class SlownessChecker:
             min(end.bytes_per_s, end.peer.bytes_per_s) < end.declared_bytes_per_s
             for end in self._simulation.links.endpoints[site].values()
         )
+
+    def _has_delayed_links(self, site: int) -> bool:
+        """Frames that a fault delays arrive like those of a slow link, and are measured as such."""
+        rate = self._hosts[site].engine.context.topology.get_measured_rate(site)
+        return rate < math.inf and site in self._simulation.links.delayed_sites
 
     def _was_delayed(self, record: Record, turn_started_at: float) -> bool:
         """Return whether a sequential turn took longer than a tolerable training."""
