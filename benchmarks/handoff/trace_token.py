@@ -2,8 +2,9 @@
 
     python -m benchmarks.handoff.trace_token SCENARIO.json OUTPUT_DIRECTORY --lookahead-depth 128
 
-All nodes must share one clock. The tracer adds about 0.2 ms to a turn. `--report-only` reads an
-earlier run. Times are milliseconds per slot, as a mean, a median and a 90th percentile.
+Across machines, only the means are free of clock offsets. The tracer adds about 0.2 ms to a turn.
+`--report-only` reads an earlier run.
+Times are milliseconds per slot, as a mean, a median and a 90th percentile.
 """
 
 import argparse
@@ -214,15 +215,18 @@ def print_trace(directory, scenario, from_s):
     texts = (path.read_bytes().rpartition(b"\n")[0] for path in directory.glob("*.trace"))
     lines = [line for text in texts for line in msgspec.json.Decoder().decode_lines(text)]
     receptions, transmissions, turns = {}, {}, []
+    authors = {line["key"]: line["site"] for line in lines if line["kind"] == "turn"}
     for line in sorted(lines, key=lambda item: item["time"]):
         if line["kind"] == "receive":
             receptions.setdefault((line["key"], line["site"]), line)
         elif line["kind"] == "send":
             transmissions.setdefault((line["key"], line["site"], line["neighbor"]), line)
-            transmissions.setdefault(line["key"], line)
+            if authors.get(line["key"]) == line["site"]:
+                transmissions.setdefault(line["key"], line)
         elif from_s < line["time"] - start_time < scenario.duration_s - 1:
             turns.append(line)
     delays_s = {frozenset((link.a, link.b)): link.rtt_ms / 2000 for link in scenario.links}
+    turns = [turn for turn in turns if turn["parent_key"] in transmissions]
     slots = [split_slot(turn, receptions, transmissions, scenario, delays_s) for turn in turns]
     samples = defaultdict(list)
     for name in sorted({name for parts, _ in slots for name in parts}):

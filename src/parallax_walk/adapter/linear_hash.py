@@ -6,13 +6,14 @@ See journal/token-pipeline.md.
 """
 
 import struct
+from collections.abc import Iterable
 from functools import lru_cache
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from parallax_walk.adapter.weights_hash import PAGE_LENGTH
+from parallax_walk.adapter.weights_hash import PAGE_LENGTH, join_pages
 
 # LANE_COUNT residues in the last axis.
 Sums = NDArray[np.uint64]
@@ -24,8 +25,9 @@ _ROWS_PER_PAGE = PAGE_LENGTH // _ROW_LENGTH
 _MODULUS = 2**32 - 5
 # With coefficients of 13 bits, the sum over a row of int32 values is exact in float64.
 _COEFFICIENT_MASK = 2**13 - 1
-# Rows converted at a time, so that their float64 copy stays in the CPU's cache.
-_BATCH_ROW_COUNT = 4 * _ROWS_PER_PAGE
+# Pages converted at a time. Each NumPy call releases the interpreter lock, and a busy node takes
+# longer to get it back than to hash a page. See journal/separate-machines.md.
+_BATCH_PAGE_COUNT = 32
 _SUMS_SIZE = 4 * LANE_COUNT
 _MARKER = b"line"
 
@@ -39,7 +41,9 @@ def compute_page_sums(
 ) -> Sums:
     """Return the sums of each of `pages`, which are those at the ascending `page_indices`."""
     rows = (page_indices[:, None] * _ROWS_PER_PAGE + np.arange(_ROWS_PER_PAGE)).reshape(-1)
-    row_sums = _compute_row_sums(pages, rows, parameter_count)
+    starts = range(0, len(pages), _BATCH_PAGE_COUNT)
+    batches = (join_pages(pages[start : start + _BATCH_PAGE_COUNT]) for start in starts)
+    row_sums = _compute_row_sums(batches, rows, parameter_count)
     sums: Sums = row_sums.reshape(-1, _ROWS_PER_PAGE, LANE_COUNT).sum(axis=1) % _MODULUS
     return sums
 
@@ -61,8 +65,9 @@ def hash_deltas(
 ) -> bytes:
     """Return the hash of weights that are `deltas` in the given blocks, and 0 elsewhere."""
     rows = np.arange(-(-parameter_count // _ROW_LENGTH)) if block_indices is None else block_indices
-    pages = [deltas[start : start + PAGE_LENGTH] for start in range(0, deltas.size, PAGE_LENGTH)]
-    return hash_sums(_compute_row_sums(pages, rows, parameter_count), grid_step, parameter_count)
+    length = _BATCH_PAGE_COUNT * PAGE_LENGTH
+    batches = (deltas[start : start + length] for start in range(0, deltas.size, length))
+    return hash_sums(_compute_row_sums(batches, rows, parameter_count), grid_step, parameter_count)
 
 
 def has_same_grid(first: bytes, second: bytes) -> bool:
@@ -97,21 +102,23 @@ def _create_suffix(grid_step: float, parameter_count: int) -> bytes:
 
 
 def _compute_row_sums(
-    pages: list[NDArray[np.signedinteger]], rows: NDArray[np.signedinteger], parameter_count: int
+    batches: Iterable[NDArray[np.signedinteger]],
+    rows: NDArray[np.signedinteger],
+    parameter_count: int,
 ) -> Sums:
-    """`pages` hold the values of `rows`. Missing values at the end of the last one count as 0."""
+    """`batches` hold the values of `rows`. Only the last may be short, and is padded with 0."""
     coefficients, multipliers = _create_constants(parameter_count)
-    products = np.empty((len(rows), LANE_COUNT))
-    batch = np.empty((_BATCH_ROW_COUNT, _ROW_LENGTH))
-    for start in range(0, len(rows), _BATCH_ROW_COUNT):
-        parts = pages[start // _ROWS_PER_PAGE : (start + _BATCH_ROW_COUNT) // _ROWS_PER_PAGE]
-        size = sum(map(len, parts))
-        np.concatenate(parts, out=batch.reshape(-1)[:size])
-        batch.reshape(-1)[size:] = 0
-        # BLAS runs a product of this size on the calling thread.
-        products[start : start + _BATCH_ROW_COUNT] = batch[: len(rows) - start] @ coefficients
-    residues = (products.astype(np.int64) % _MODULUS).astype(np.uint64)
-    sums: Sums = residues * multipliers[rows] % _MODULUS
+    page_count = -(-len(rows) // _ROWS_PER_PAGE)
+    products = np.empty((page_count, _ROWS_PER_PAGE, LANE_COUNT))
+    converted = np.empty((min(page_count, _BATCH_PAGE_COUNT), _ROWS_PER_PAGE, _ROW_LENGTH))
+    for start, batch in zip(range(0, page_count, _BATCH_PAGE_COUNT), batches, strict=True):
+        converted.reshape(-1)[: batch.size] = batch
+        converted.reshape(-1)[batch.size :] = 0
+        # Each page is a product of its own, which is so small that BLAS uses the calling thread.
+        output = products[start : start + _BATCH_PAGE_COUNT]
+        np.matmul(converted[: len(output)], coefficients, out=output)
+    residues = products.reshape(-1, LANE_COUNT)[: len(rows)].astype(np.int64) % _MODULUS
+    sums: Sums = residues.view(np.uint64) * multipliers[rows] % _MODULUS
     return sums
 
 

@@ -16,6 +16,7 @@ from parallax_walk.adapter.weights_hash import (
     compute_flat_hash,
     compute_page_digests,
     compute_paged_hash,
+    join_pages,
 )
 from parallax_walk.config.model import ModelSpec, TensorSpec, TrainingSettings
 from parallax_walk.errors import CorruptDataError
@@ -82,7 +83,7 @@ class Weights:
         """Return up to `length` values from `start`. Both are multiples of PAGE_LENGTH."""
         if self._values is not None:
             return self._values[start : start + length]
-        return np.concatenate(self.pages[start // PAGE_LENGTH : (start + length) // PAGE_LENGTH])
+        return join_pages(self.pages[start // PAGE_LENGTH : (start + length) // PAGE_LENGTH])
 
     def replace_pages(
         self,

@@ -21,6 +21,13 @@ _PAGED_TRAILER = struct.Struct("<8sdQ")
 _FLAT_TRAILER = struct.Struct("<8sdQB")
 
 
+def join_pages(pages: list[NDArray[np.signedinteger]]) -> NDArray[np.signedinteger]:
+    """Return a new array. Unlike NumPy, this does not release the interpreter lock for each page."""
+    if len({page.dtype for page in pages}) > 1:
+        return np.concatenate(pages)
+    return np.frombuffer(bytearray().join(page.data for page in pages), pages[0].dtype)
+
+
 def compute_page_digests(pages: Iterable[NDArray[np.signedinteger]]) -> Digests:
     """Each page must have its canonical type, so that equal values give equal digests."""
     digests = [blake3(page.data.cast("B")).digest() for page in pages]

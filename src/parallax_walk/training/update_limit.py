@@ -16,8 +16,6 @@ from parallax_walk.training.privacy import step_size
 
 # Covers the float32 error of a step and of the norms below.
 _ERROR_MARGIN = 1.05
-# A float32 copy of this many values stays in the CPU cache.
-_SLICE_LENGTH = 1 << 16
 
 
 def compute_norm_limit(
@@ -51,8 +49,7 @@ def check_update(update: Update, limit: float) -> None:
 
 
 def measure_norm(update: Update) -> float:
-    starts = range(0, update.deltas.size, _SLICE_LENGTH)
-    total = sum(_sum_squares(update.deltas[start : start + _SLICE_LENGTH]) for start in starts)
+    total = np.einsum("i,i", update.deltas, update.deltas, dtype=np.float64)
     return math.sqrt(total) * update.grid_step * update.delta_scale
 
 
