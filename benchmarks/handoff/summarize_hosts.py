@@ -23,7 +23,7 @@ from benchmarks.handoff.summarize_bench import (
 from benchmarks.handoff.token_times import collect_samples
 from parallax_walk.testbed.scenario import load_scenario
 
-PROCESS_KINDS = ("host", "nodes", "trainers", "inference", "proxies", "harness")
+PROCESS_KINDS = ("host", "steal", "nodes", "trainers", "inference", "proxies", "harness")
 
 
 def measure_window(events, visit_s, from_s, to_s):
@@ -36,7 +36,7 @@ def measure_window(events, visit_s, from_s, to_s):
         return figures
 
     def compute_host_rate(name):
-        return sum(e[name] for e in samples) / sum(e["duration_s"] for e in samples)
+        return sum(e.get(name, 0) for e in samples) / sum(e["duration_s"] for e in samples)
 
     busy_shares = [e["host_core_s"] / e["duration_s"] / e["core_count"] for e in samples]
     return figures | {

@@ -145,6 +145,8 @@ class UsageMeter:
         times = psutil.cpu_times()
         return {f"{kind}_core_s": cpu_s for kind, cpu_s in self._sum_by_kind(samples).items()} | {
             "host_core_s": sum(times) - times.idle - times.iowait,
+            # The part of that time in which a virtual CPU waited for a physical one.
+            "steal_core_s": times.steal,
             "byte_count": self._cluster.network.get_byte_count(),
             "duration_s": time.monotonic(),
         }
