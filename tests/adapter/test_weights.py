@@ -1,8 +1,11 @@
+import tracemalloc
+
 import msgspec
 import numpy as np
 import pytest
 
 from parallax_walk.adapter.weights import Weights, create_initial_weights, split_tensors
+from parallax_walk.adapter.weights_hash import PAGE_LENGTH
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError, CorruptDataError
 from parallax_walk.model.spec import create_tiny_model_spec
@@ -76,3 +79,19 @@ def test_site_weight_is_capped():
 def test_invalid_learning_rate_is_named(value):
     with pytest.raises(ConfigurationError, match=r"training\.learning_rate"):
         TrainingSettings(learning_rate=value)
+
+
+def test_few_wide_pages_do_not_keep_an_int32_copy_of_the_others():
+    tracemalloc.start()
+    try:
+        values = np.ones(100 * PAGE_LENGTH, np.int32)
+        values[3 * PAGE_LENGTH] = -40_000
+        weights = Weights(values)
+        del values
+        size, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert size < 2.2 * weights.parameter_count
+    assert weights.dtype == np.int32 and weights.magnitude_bound == 40_000
+    assert weights.values.sum() == weights.parameter_count - 40_001
+    assert not any(page.flags.writeable for page in weights.pages)

@@ -34,7 +34,7 @@ class Weights:
 
     It is held in pages of PAGE_LENGTH values, and the result of an update shares the unchanged
     pages of its parent. The constructor takes any integer sequence. It takes ownership of a
-    contiguous array of the right type without a copy, and makes that array read-only.
+    contiguous array of the right type, and makes that array read-only.
     """
 
     def __init__(self, values: ArrayLike, grid_step: float = 1.0) -> None:
@@ -44,6 +44,9 @@ class Weights:
         self._set_pages(pages, compute_page_digests(pages), grid_step)
         self._values: IntegerArray | None = array
         self._magnitude_bound: int | None = None
+        if any(page.dtype != array.dtype for page in pages):
+            # The pages are copies, and `array` would triple the memory of mostly narrow ones.
+            self._values, self._magnitude_bound = None, get_magnitude(array)
         # The share of the pages that are not shared with the weights from which these were made.
         self.changed_share = 1.0
 
@@ -163,10 +166,19 @@ def split_pages(values: IntegerArray) -> list[IntegerArray]:
     narrow, starts = values.astype(_INT16), np.arange(0, values.size, PAGE_LENGTH)
     narrow.flags.writeable = False
     is_wide = np.logical_or.reduceat(narrow != values, starts)
+    if is_wide.all():
+        return pages
+    # A view of one wide page would keep all of `values` in memory.
     return [
-        page if is_page_wide else narrow[start : start + PAGE_LENGTH]
+        _copy_page(page) if is_page_wide else narrow[start : start + PAGE_LENGTH]
         for page, start, is_page_wide in zip(pages, starts.tolist(), is_wide.tolist(), strict=True)
     ]
+
+
+def _copy_page(page: IntegerArray) -> IntegerArray:
+    result = page.copy()
+    result.flags.writeable = False
+    return result
 
 
 def get_magnitude(values: IntegerArray) -> int:
