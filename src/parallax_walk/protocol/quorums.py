@@ -82,7 +82,8 @@ def plan_memberships(
     lists = parent.memberships
     if not lists:
         return (manifest_list,)
-    if witnessed.memberships[-1:] == lists[-1:] and _can_switch(lists[0], lists[-1], witness_sites):
+    is_superseded = len(lists) > 1 and witnessed.memberships[-1:] == lists[-1:]
+    if is_superseded and _can_switch(lists[0], lists[-1], witness_sites):
         lists = lists[-1:]
     is_due = manifest_list not in lists and _can_switch(lists[-1], manifest_list, writable_sites)
     return (*lists, manifest_list) if is_due else lists
