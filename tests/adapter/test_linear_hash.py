@@ -102,3 +102,11 @@ def test_truncated_detached_update_is_refused():
     for size in range(1, len(diff)):
         with pytest.raises(CorruptDataError):
             decode_weights(diff[:size], weights)
+
+
+def test_hash_of_many_narrow_and_wide_pages_keeps_its_stored_value():
+    values = np.arange(70 * PAGE_LENGTH + 300) ** 2 % 2001 - 1000
+    values[:: 11 * PAGE_LENGTH] = 2**31 - 1
+    expected = "96e393710738e7afd2fa03e0e2e5d27218b09faf4a3e11942413a55e6c696e65"
+    assert Weights(values, 0.5).name_linearly().weights_hash.hex() == expected
+    assert hash_deltas(values, None, 0.5, values.size).hex() == expected

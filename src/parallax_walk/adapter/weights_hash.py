@@ -6,6 +6,7 @@ stored a flat hash of all values, which still names what they wrote. See journal
 
 import struct
 from collections.abc import Iterable
+from itertools import groupby
 
 import numpy as np
 from blake3 import blake3
@@ -22,10 +23,12 @@ _FLAT_TRAILER = struct.Struct("<8sdQB")
 
 
 def join_pages(pages: list[NDArray[np.signedinteger]]) -> NDArray[np.signedinteger]:
-    """Return a new array. Unlike NumPy, this does not release the interpreter lock for each page."""
-    if len({page.dtype for page in pages}) > 1:
-        return np.concatenate(pages)
-    return np.frombuffer(bytearray().join(page.data for page in pages), pages[0].dtype)
+    """Return a new array. NumPy would release the interpreter lock for each page."""
+    runs = [
+        np.frombuffer(bytearray().join(page.data for page in run), dtype)
+        for dtype, run in groupby(pages, key=lambda page: page.dtype)
+    ]
+    return runs[0] if len(runs) == 1 else np.concatenate(runs)
 
 
 def compute_page_digests(pages: Iterable[NDArray[np.signedinteger]]) -> Digests:
