@@ -1,6 +1,7 @@
 """Slow sites under lookahead, which start early or pass the token on."""
 
 from collections import Counter
+from itertools import pairwise
 from statistics import fmean, median
 
 import pytest
@@ -11,6 +12,7 @@ from parallax_walk.engine.visits import schedule
 from parallax_walk.overlay.topology import Topology
 from parallax_walk.protocol.records import Kind
 from parallax_walk.testbed.simulator.schedule import SimulatedFault
+from parallax_walk.walk.state import decode_walk_state
 from tests.simulator.scripted import ScriptedSimulation
 
 VISIT_S = 0.4
@@ -145,3 +147,31 @@ def test_new_walk_doubles_its_running_visits_with_each_turnaround(monkeypatch):
     updates = [record for record in simulation.checker.chosen if record.visit]
     assert sum(record.visit.ancestor.step == 0 for record in updates) <= 4
     assert min(map(get_age, updates[-10:])) >= 12
+
+
+def test_site_that_returns_shortly_before_its_turn_passes_at_once(monkeypatch):
+    simulation = create_simulation(48, 40, link_offsets=(1, 7))
+    simulation.get_visit_s = lambda site: 3.0
+    site, events = simulation.list_others(simulation.list_acceptors())[0], []
+
+    def count_unplanned_sites():
+        engine = simulation.hosts[simulation.list_acceptors()[0]].engine
+        walk = decode_walk_state(engine.replica.latest.chain.entries[-1].walk_state)
+        return 48 - walk.planned.bit_count()
+
+    def list_turns():
+        return [(b[3]["kind"], b[0] - a[0]) for a, b in pairwise(events) if b[1] == site]
+
+    simulation.stop_site(site, is_silent=False)
+    simulation.start_site(site)
+    host = simulation.hosts[site]
+    with monkeypatch.context() as patch:
+        patch.setattr(host.engine.context, "is_draining", True)
+        simulation.wait_for_saves(100, timeout_s=60)
+        assert simulation.loop.run_until(lambda: 2 <= count_unplanned_sites() <= 5, 30)
+    host.engine.request_poll()
+    simulation.listeners.append(lambda *item: item[2] == "proposed" and events.append(item))
+    assert simulation.loop.run_until(lambda: "update" in dict(list_turns()), 30)
+    kind, held_s = list_turns()[0]
+    assert kind == "pass" and held_s < 0.2
+    assert len(list_turns()) <= 3

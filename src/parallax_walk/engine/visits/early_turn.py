@@ -70,8 +70,9 @@ class EarlyTurn:
         context, schedule, now = self._context, self._schedule, self._context.get_time()
         if schedule.turnaround_s and schedule.depth:
             count = self._lookahead.pass_count
+            is_late = self._lookahead.has_short_notice(schedule, self._needed_at)
             pass_at = get_pass_time(
-                schedule, context.site, self._needed_at, origin_at, is_started, count
+                schedule, context.site, self._needed_at, origin_at, is_started, count, is_late
             )
         else:
             # The first update of a walk shows what is typical, and a paced walk has time to spare.

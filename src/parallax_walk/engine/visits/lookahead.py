@@ -63,12 +63,19 @@ class Lookahead:
         self._started_at_step: int | None = None
         # Since when the site has been able to start its next visit, and so to wait for weights.
         self.idle_since = math.inf
+        # Since when the site has been trainable without a break.
+        self._available_since = math.inf
         # The passes since this site's last turn that ended otherwise.
         self.pass_count = 0
 
     @property
     def has_result(self) -> bool:
         return self._visit is not None and self._visit.result is not None
+
+    def has_short_notice(self, schedule: Schedule, needed_at: float) -> bool:
+        """Return whether this site has joined a running walk too late for a result at that time."""
+        is_recent = needed_at - self._available_since < schedule.turnaround_s
+        return is_recent and not self.pass_count and schedule.record.update_count > schedule.depth
 
     def get_schedule(self, entry: Entry) -> Schedule:
         if self._schedule is None or not self._schedule.is_current(entry.record):
@@ -77,6 +84,13 @@ class Lookahead:
 
     def poll(self) -> None:
         context, chain = self._context, self._replica.latest.chain
+        if (
+            not self._replica.has_rejoined
+            or context.site not in context.topology.get_view().trainable
+        ):
+            self._available_since = math.inf
+        elif self._available_since == math.inf:
+            self._available_since = context.get_time()
         if self._visit is None and not self._has_lookahead(chain.tail):
             self._proposed, self.idle_since = None, math.inf
             return

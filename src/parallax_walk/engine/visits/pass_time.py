@@ -28,6 +28,7 @@ def get_pass_time(
     origin_at: float,
     is_started: bool,
     pass_count: int,
+    has_short_notice: bool,
 ) -> float:
     """Return the local time at which `site` passes. The typical turnaround must be known.
 
@@ -39,7 +40,10 @@ def get_pass_time(
     grace_ratio = min(max(MIN_GRACE_RATIO, GRACE_ROUND_SHARE * round_ratio), MAX_GRACE_RATIO)
     grace_s = max(MIN_GRACE_S, grace_ratio * typical_s)
     is_pacing = can_start_in_time(schedule, site)
-    if is_started:
+    if has_short_notice:
+        # The later sites have started earlier, so their results would wait for a whole turnaround.
+        pass_at = received_at
+    elif is_started:
         limit, expected_at = received_at + is_pacing * typical_s + grace_s, origin_at
         expected_at += slowdown * typical_s
         pass_at = min(expected_at + grace_s, limit) if expected_at <= limit else received_at
