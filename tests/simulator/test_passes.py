@@ -128,9 +128,9 @@ def test_overload_that_makes_all_links_seem_slow_does_not_multiply_the_visits(mo
     assert len(list_authors(records, Kind.PASS)) <= 3 * (depth + 1)
 
 
-def test_relay_with_undeclared_slow_links_leaves_the_others_their_rate():
+def test_relay_with_undeclared_slow_links_leaves_the_others_their_rate(seed=0):
     options = {"link_offsets": (1, 2, 5), "link_mbit_s": 100, "parameter_count": 20_000}
-    simulation = create_simulation(20, 4, **options)
+    simulation = create_simulation(20, 4, seed=seed, **options)
     simulation.loop.run_for(4)
     healthy_count = len(list_authors(collect_records(simulation, 10), Kind.UPDATE))
     site = simulation.list_others(simulation.list_acceptors())[2]
@@ -138,6 +138,12 @@ def test_relay_with_undeclared_slow_links_leaves_the_others_their_rate():
         endpoint.bytes_per_s = endpoint.peer.bytes_per_s = 3000
     simulation.loop.run_for(10)
     assert len(list_authors(collect_records(simulation, 10), Kind.UPDATE)) >= 0.9 * healthy_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its links are measured too late")
+def test_relay_with_undeclared_slow_links_is_avoided_in_time_with_every_seed():
+    for seed in range(4):
+        test_relay_with_undeclared_slow_links_leaves_the_others_their_rate(seed)
 
 
 def test_new_walk_doubles_its_running_visits_with_each_turnaround(monkeypatch):
