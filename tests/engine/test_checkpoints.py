@@ -355,3 +355,15 @@ def test_acceptor_leaves_a_checkpoint_that_an_election_discards(monkeypatch, no_
     assert simulation.loop.run_until(lambda: logged.require(earlier), 10)
     assert logged.require(earlier).record.hash != discarded.hash
     simulation.run_updates(16)
+
+
+def test_site_gets_a_tail_if_its_link_carries_the_planned_rate(monkeypatch):
+    simulation = RecordedSimulation(monkeypatch, 6, create_scenario(12, train_ms=800))
+    simulation.run_updates(8)
+    engine = simulation.hosts[simulation.list_acceptors()[0]].engine
+    context, entry = engine.context, engine.replica.latest.chain.entries[-1]
+    schedule = TurnSchedule(context, entry)
+    for share, has_tail in ((1.0, False), (0.65, True)):
+        rate = entry.record.diff_size / schedule.interval_s / share
+        monkeypatch.setattr(context.network, "get_path_rate", lambda _, rate=rate: rate)
+        assert (cohorts.plan_timing(context, schedule).tail_distance is not None) == has_tail

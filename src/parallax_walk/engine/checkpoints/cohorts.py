@@ -24,8 +24,8 @@ MAX_COHORT_SIZE = 64
 # download out of the age of its update, which raises the rate, and costs more bytes.
 MAX_TAIL_DEPTH = 16
 TAIL_COHORT_SIZE = 8
-# A site gets a tail only if the diffs take at most this share of its link.
-MAX_TAIL_LINK_SHARE = 0.6
+# A site gets a tail only if the diffs take at most this share of its link, at the planned rate.
+MAX_TAIL_LINK_SHARE = 0.7
 # The time from a record's creation until an acceptor has encoded its weights.
 CHECKPOINT_DELAY_S = 0.25
 TURNAROUND_MARGIN = 1.5
