@@ -9,10 +9,16 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.config.worker_config import WorkerConfig
+from parallax_walk.engine.versions.planning import needs_own_distance
 from parallax_walk.evaluation.measurement import VersionMeasurer
 from parallax_walk.evaluation.repetition import measure_repetition
 from parallax_walk.evaluation.scoring import Scorer
-from parallax_walk.evaluation.types import UNKNOWN_EXAMPLE_SHARE, EvaluationPlan, MeasurementRequest
+from parallax_walk.evaluation.types import (
+    SITE_SAMPLE_NOTE_COUNT,
+    UNKNOWN_EXAMPLE_SHARE,
+    EvaluationPlan,
+    MeasurementRequest,
+)
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.spec import create_tiny_model_spec
@@ -97,6 +103,28 @@ def test_private_passes_have_the_same_shapes_for_any_notes(measure, monkeypatch)
         shapes.append([])
         measure(replace(PRIVATE, sequence_length=128), seed=seed)
     assert shapes[0] == shapes[1] and shapes[0][-1] == (2, 128)
+
+
+def test_private_site_sample_scores_only_its_notes(measure, monkeypatch):
+    row_counts, compute_logits = [], Scorer.compute_logits
+
+    def count_rows(self, weights_hash, batch):
+        row_counts.append(len(batch.input_ids))
+        return compute_logits(self, weights_hash, batch)
+
+    monkeypatch.setattr(Scorer, "compute_logits", count_rows)
+    plan = replace(PLAN, is_site_sample=True, target_noise=1.0)
+    assert measure(PRIVATE, note_count=2_000_000, plan=plan, target_duration_s=1e6).comparison
+    assert sum(row_counts) == 2 * SITE_SAMPLE_NOTE_COUNT
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_count"),
+    [({}, 7), ({"measures_loss": False}, 48), ({"max_free_distance": 0.01}, 48)],
+)
+def test_few_sites_measure_a_distance_that_is_only_a_fallback(changes, expected_count):
+    plan = replace(PLAN, measures_distance=True, **changes)
+    assert sum(needs_own_distance(plan, rank) for rank in range(48)) == expected_count
 
 
 @pytest.mark.parametrize(

@@ -85,9 +85,12 @@ class VersionMeasurer:
     def _compare_notes(
         self, request: MeasurementRequest, measures_loss: bool
     ) -> Steps[Measurement]:
-        if self._token_s is None:
-            self._token_s = yield from self._measure_token_s(request.version_hash)
-        token_count = request.target_duration_s / self._token_s
+        token_count = 0.0
+        # A private site sample has the minimum size at any speed.
+        if not (request.settings.privacy.enabled and request.plan.is_site_sample):
+            if self._token_s is None:
+                self._token_s = yield from self._measure_token_s(request.version_hash)
+            token_count = request.target_duration_s / self._token_s
         try:
             self._notes = notes = self._notes or open_notes(self._notes_config)
             if request.settings.privacy.enabled:

@@ -38,7 +38,7 @@ MAX_DOWNLOAD_COUNT = 2
 MIN_SCRUB_INTERVAL_S, SCRUB_BYTES_PER_S = 5.0, 50e3
 # The sites of a large network start to download a staged version at random times within a window,
 # so that few of the token's links and relays are busy with it. See journal/version-spread.md.
-STAGGER_S_PER_SITE, MIN_STAGGERED_SITE_COUNT, MAX_STAGGER_INTERVAL_SHARE = 0.08, 50, 2 / 5
+STAGGER_S_PER_SITE, MIN_STAGGERED_SITE_COUNT, MAX_STAGGER_INTERVAL_SHARE = 0.04, 50, 2 / 5
 
 
 class Archive:

@@ -20,7 +20,11 @@ from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.broadcast import NeighborBroadcast
 from parallax_walk.engine.versions.explanations import explain_abstention
-from parallax_walk.engine.versions.planning import plan_evaluation, rank_evaluators
+from parallax_walk.engine.versions.planning import (
+    needs_own_distance,
+    plan_evaluation,
+    rank_evaluators,
+)
 from parallax_walk.engine.versions.review import (
     get_loss_source,
     get_review,
@@ -61,9 +65,9 @@ class Evaluation:
     arrival_times_s: list[float] = field(default_factory=list)
     is_running: bool = False
     failed_at: float = float("-inf")
-    # The inputs of the last ranking, and whether it selected this site.
+    # The inputs of the last ranking, and this site's index in it.
     ranked_inputs: tuple[NetworkView, int] | None = None
-    is_selected: bool = False
+    rank: int = 0
 
 
 def _get_key(item: Evaluation | EvaluationReports) -> tuple[Version, str, int]:
@@ -185,11 +189,12 @@ class Evaluations:
         if inputs is None or inputs[0] is not view or inputs[1] != count:
             current.ranked_inputs = (view, count)
             ranking = rank_evaluators(view, current.version.weights_hash)
-            current.is_selected = context.site in ranking[:count]
-        return current.is_selected
+            current.rank = ranking.index(context.site) if context.site in ranking else count
+        return current.rank < count
 
     def _start_evaluation(self, current: Evaluation, anchor: Record) -> None:
         context, plan, started_at = self._context, current.plan, self._context.get_time()
+        plan = replace(plan, measures_distance=needs_own_distance(plan, current.rank))
         review = get_review(context.manifest, anchor)
         baseline = review.baseline
         verified = (review.verified or baseline) if plan.measures_distance else None

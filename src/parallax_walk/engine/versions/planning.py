@@ -39,6 +39,7 @@ EXPENSIVE_BUDGET_SHARE = 0.01
 PACING_FACTOR = 6.45
 # The loss of plain text changes by less than this multiple of distance + sqrt(distance).
 DISTANCE_FACTOR = 2.0
+FALLBACK_DISTANCE_SITE_COUNT = 7
 # A note's loss is capped at this much above the baseline's, and at MAX_LOSS_CAP.
 LOSS_CAP_MARGIN, MAX_LOSS_CAP = 5.0, 12.0
 
@@ -88,6 +89,16 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
             MAX_BUDGET_SHARE, max(MIN_BUDGET_SHARE_LIMIT, MAX_MEDIAN_SHARE_FACTOR * share)
         ),
     )
+
+
+def needs_own_distance(plan: EvaluationPlan, rank: int) -> bool:
+    """Return whether the evaluator at `rank` in the order of `rank_evaluators` measures it.
+
+    All sites compute the same distance. If it only stands in for a loss that proves too noisy, a
+    few suffice to outvote faulty machines.
+    """
+    is_fallback = plan.measures_loss and plan.max_free_distance < 0
+    return plan.measures_distance and (not is_fallback or rank < FALLBACK_DISTANCE_SITE_COUNT)
 
 
 def get_max_distance(manifest: Manifest, review: Review) -> float:
