@@ -76,7 +76,7 @@ class SimulatedLinks:
         # By site: since when no link works in both directions, and when its last outage ended.
         self._silent_since: dict[int, float] = {}
         self.outage_ended_at: dict[int, float] = {}
-        # The ends of the links on which a fault has delayed a frame.
+        # The ends of the links on which a fault has delayed a frame or its duplicate.
         self.delayed_sites: set[int] = set()
         self.endpoints = [
             {edge.neighbor: Endpoint(site, edge) for edge in edges}
@@ -158,9 +158,10 @@ class SimulatedLinks:
             draw = self._random.random
             if draw() < faults.delay:
                 delays_s[0] += draw() * faults.max_delay_s
-                self.delayed_sites.update((endpoint.site, peer.site))
             if draw() < faults.duplication:
                 delays_s.append(delays_s[0] + draw() * faults.max_delay_s)
+            if max(delays_s) > endpoint.delay_s + duration_s:
+                self.delayed_sites.update((endpoint.site, peer.site))
             if draw() < faults.loss:
                 del delays_s[0]
         for delay_s in delays_s:
