@@ -18,10 +18,10 @@ class NeighborBroadcast:
     def set_message(self, message: Message | None, min_interval_s: float = 0.0) -> None:
         """Send a changed `message` in a `poll`, `min_interval_s` after the last at the earliest.
 
-        None sends nothing.
+        It replaces an unsent one, and keeps that one's time if it is earlier. None sends nothing.
         """
         if message != self._message:
-            context, due_at = self._context, self._sent_at + min_interval_s
+            context, due_at = self._context, min(self._due_at, self._sent_at + min_interval_s)
             if context.get_time() < due_at != self._due_at:
                 context.host.clock.call_later(due_at - context.get_time(), context.request_poll)
             self._message, self._due_at = message, due_at

@@ -49,6 +49,8 @@ LAST_TIMEOUT_COUNT = 4
 # Each site passes all reports on whenever one is new, so a large network merges those that arrive
 # within an interval. See journal/read-latency.md.
 MERGE_INTERVAL_PER_SITE_S, MIN_MERGING_SITE_COUNT, MAX_MERGE_INTERVAL_S = 0.004, 50, 1.5
+# The interval is this much longer for reports that allow no verdict and add no evaluator.
+ROUTINE_INTERVAL_FACTOR = 8
 
 
 @dataclass(slots=True)
@@ -294,20 +296,32 @@ class Evaluations:
         if new_reports:
             current.reports |= new_reports
             waited_s = self._context.get_time() - current.started_at
+            old_count = len(current.arrival_times_s)
             current.arrival_times_s += [
                 waited_s
                 for item in new_reports.values()
                 if item.measurement and not item.measurement.abstention_cause
             ]
-            site_count = len(self._context.topology.static_view.members)
-            interval_s = MERGE_INTERVAL_PER_SITE_S * max(0, site_count - MIN_MERGING_SITE_COUNT)
-            self.broadcast.set_message(
-                EvaluationReports(
-                    current.version,
-                    current.loss_source,
-                    [*current.reports.values()],
-                    current.retry_count,
-                ),
-                min(interval_s, MAX_MERGE_INTERVAL_S),
-            )
+            self._spread_reports(current, list(new_reports.values()), old_count)
             self._context.request_poll()
+
+    def _spread_reports(
+        self, current: Evaluation, new_reports: list[EvaluationReport], old_count: int
+    ) -> None:
+        """`old_count` reports contributed before `new_reports`."""
+        context, count = self._context, len(current.arrival_times_s)
+        site_count, key = len(context.topology.static_view.members), _get_key(current)
+        interval_s = MERGE_INTERVAL_PER_SITE_S * max(0, site_count - MIN_MERGING_SITE_COUNT)
+        interval_s = min(interval_s, MAX_MERGE_INTERVAL_S)
+        if interval_s and [item.site for item in new_reports] == [context.site]:
+            # The acceptors are then the first to have enough reports.
+            sites = {site for site, _ in self._replica.anchor.child_acceptors} - {context.site}
+            context.network.multicast(sites, EvaluationReports(*key[:2], new_reports, key[2]))
+        planned_count = current.plan.evaluator_count
+        thresholds = math.ceil(QUORUM_SHARE * planned_count), planned_count
+        # A failure or an abstention adds an evaluator.
+        needs_evaluator = count - old_count < len(new_reports)
+        if not (needs_evaluator or any(old_count < item <= count for item in thresholds)):
+            interval_s *= ROUTINE_INTERVAL_FACTOR
+        message = EvaluationReports(*key[:2], [*current.reports.values()], key[2])
+        self.broadcast.set_message(message, interval_s)
