@@ -80,3 +80,41 @@ takes 0.55 s of a core when alone. Its 8 passes each read 406 MB of weights, whi
 
 The version that was staged at 43 s was not published by the end at 140 s. Only 6 of its 48 evaluations had finished,
 after 84 s, because they shared the 16 cores. The run was interrupted after it had written its report.
+
+## The wait for a quorum at full rate
+
+On 600 real nodes at depth 128, the p99 of a read is 1.8 to 2.3 s (`55ef6be6`, three runs), against a target of 0.5 s. The roofline is one
+round trip to the fourth nearest acceptor, about 0.1 s, beside a completion of 0.13 s.
+
+**Refusals.** In 900 s with 15 faults (`d79f1dc8`), 56 of 8,872 reads were not answered. 53 came during the two partitions, and one at a wiped site.
+For 5 s after the second partition began, reads at many sites took 5 to 6 s or were refused; why was not examined.
+The other two came in the first seconds, at sites without version 0: their request had overtaken their advertisement, so the source
+had no path for its reply, and the retry came after 19 s. A source now keeps such a request. The three later runs answered every read.
+
+**Latency.** A probe logged each hop of each round on 200 nodes and 16 saturated cores, at depth 96 (one run, 528 quorum reads).
+Other jobs also used those cores. Milliseconds:
+
+| | Median | p90 | p99 |
+|---|---|---|---|
+| Until the round starts | 1 | 24 | 64 |
+| Until the fourth reply | 416 | 800 | 1,140 |
+| From then until the read is confirmed | 1 | 31 | 179 |
+| One hop to a relay that is no acceptor | 25 | 87 | 271 |
+| One hop of a request to its acceptor | 47 | 154 | 369 |
+
+Two guesses were wrong. Records that close a term or publish hold up few reads, as the third row shows. And acceptors are not short of
+a core of their own: their event loops ran for 10% of the time, and waited in the run queue for 62%. A reply crosses five links on average,
+and each hop waits for the shared host's scheduler. Reads with `min_step` need no quorum, and still had a p99 of 1.1 s.
+
+A second run alternated three settings every 10 s, with 330 to 380 reads for each. None helped, and none was kept:
+
+| | As shipped | Nodes ask for a time slice of 0.2 ms | The same, and acceptors at a niceness of -16 |
+|---|---|---|---|
+| Wait for the quorum, median and p99, ms | 501, 1,779 | 550, 1,569 | 526, 1,448 |
+| Whole read, median and p99, ms | 443, 1,720 | 419, 1,601 | 461, 1,866 |
+| Acceptors' share of time in the run queue, % | 57 | 60 | 37 |
+
+Not built: reusing a confirmation for a second, while every site delays a new version by two. It removes the round only at busy sites,
+delays 1.7% of the reads by up to 2 s, and lets a clock error break the order of ordinary reads.
+
+So the target is missed on one saturated host, and the remaining bottleneck is its CPUs.

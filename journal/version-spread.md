@@ -50,3 +50,23 @@ timeouts. A version costs about 450 core-seconds, which the window of 22 s made 
 
 A version is published about 22 s later at that size. Their gains alone were not measured. The spread only started the collapse, which floods of link-state advertisements then sustained.
 With those bounded as well, one run of 600 nodes did not collapse, and proposed 3 to 5 updates a second while a version spread within a window of 16 s.
+
+## From staging to publication
+
+On 600 real nodes at full rate this took 84 to 118 s. About half of that was [the walk's clock](walk-clock.md). The rest was the
+download window, which had been doubled for the sake of the evaluations. Most of their work was no evidence:
+
+| Change | Gain by itself |
+|---|---|
+| A private site sample has 32 notes at any speed, so its site no longer times the model first | An evaluation took 0.59, 0.55 and 0.49 s of a core, and takes 0.18, 0.25 and 0.24 s. With 84 MB: 4.0, 4.3 and 5.0 s, and 1.6, 2.3 and 2.4 s |
+| The first version's distance is only a fallback, and is the same at every site. Seven evaluators compute it instead of 48 | The other 41 save about 1 s each, or 7 s with 84 MB |
+| The window is 22 s again at 600 sites | A verdict waits for 32 s instead of 54 (computed) |
+| An evaluator sends its report to the acceptors. The flood waits eight times as long, unless its set reaches the quorum, is complete, or adds an evaluator | 731 frames instead of 2,183, and the verdict comes at the same time (simulated, 24 sites, one run). On 600 real nodes the flood had taken 90,000 frames a version |
+
+The first two rows are measured in one process, alternately with `d79f1dc8`, and exclude the worker's start. The evaluators, their notes,
+their noise and the verdict are unchanged. Fewer evaluators, or stopping at the first clear result, would miss damage at a tenth of the sites, and were not built.
+
+With the first three changes (`55ef6be6`, 600 nodes, depth 128, three runs), the first version was staged at 123 s and published at 169 to 172 s.
+An evaluation still took 12 to 16 s at the median, because it has the trainers' priority on a host with 28 to 30 of 32 cores busy.
+The rate fell from 21 to 26 updates a second to 11 to 15 for 40 s. Evaluations (about 35 core-seconds a version on 200 nodes) and conversions
+(20 ms a site, measured alone) explain only a small part of that. The large adapter was not run again on real nodes.

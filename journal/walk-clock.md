@@ -27,12 +27,12 @@ An offset only falls if records omit time, so the difference at a site's turn is
 - **A lag above 5 s is discarded.** It is an outage or a jump of the site's clock. Adding it in parts would have inflated the
   estimate of the time between updates for hundreds of records.
 - **An election resets the offset.** The first build counted the time before the walk's start, which raised the first estimate of that
-  interval from 276 to 743 ms, and failed a test of checkpoints.
+  interval from 276 to 743 ms, and a test of checkpoints failed.
 
 ## Result
 
 Simulated, 64 sites with 50 ms of undeclared delay on each link: the walk's time is within 15% of true time over 4 s, and was not before.
-Measured, 200 nodes on 16 saturated cores, depth 96, one run: versions that were due every 40 s were staged at 42.5 and 83 s.
+Measured, 600 nodes at depth 128 (`55ef6be6`, three runs): the version that was due at 120 s was staged at 123 s. Before, such a run staged none in 185 s.
 
 ## Limits
 
