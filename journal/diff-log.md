@@ -135,4 +135,4 @@ The figure is the longest time between two saves, which is 1 s without a fault:
 | An earlier second round after an election or a term | 28 | 1.17 s | 4.74 s | 2 | 0.6% |
 
 Other changes came in between, and the runs are too short to show a gain from either rule. An election takes about 0.5 s. Most long gaps have none: the token waits for a cohort whose
-checkpoint was lost, and whose sites then ask one by one and each get their own. 600 sites were not measured.
+checkpoint was lost, and whose sites then ask one by one and each get their own. 600 sites were not measured. [Later runs](failover-under-lookahead.md) found other causes.

@@ -7,4 +7,4 @@ Those sites had asked an acceptor for the version as soon as they had caught up.
 a version's timeout is 19 s among 600 sites. That the advertisements were late is inferred: no event shows a dropped reply. Meanwhile the site could answer no read.
 
 **Fix.** The server keeps such a request for up to 10 s, until it has a route. It also refuses a request beyond its queue's limit, which it had dropped.
-Both have a test in the simulator.
+Both have a test in the simulator. Three later runs of 600 nodes at depth 128 (`55ef6be6`) had 3 to 7 timeouts, and answered every read.
