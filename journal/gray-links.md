@@ -57,7 +57,9 @@ The first window loses a fifth to the detection and to the transfers that were u
 Among four sites, one with writes of 1.4 s, a version took 45 s (simulated, mean of seven). It needs two witnessed records, one for the evaluators' reservations and one for the verdict,
 and each waited behind a queue of superseded weights. Such a disk now gets only the newest weights, its database write is assembled when the disk is free instead of when it is queued, and
 the evaluator keeps its baseline in memory. That gives 28 s (mean of eleven). The first rule alone gave 34 s in one interval, and the second changed little without the third.
-The expected failure asks for 20 s, which 0.5.0 reached without witness rounds. Each record still takes five or six of that disk's writes.
+The database write was still assembled before the poll that votes for the weights just written, so each vote waited for two more writes. Assembling it after that poll gives
+22.6, 22.6 and 24.7 s instead of 27.8, 27.0 and 27.7 (three seeds of 300 s), and a quarter more saves. Also choosing the weights only once the disk is free gave 22.5 s on average, and was not kept.
+The expected failure asks for 20 s, which 0.5.0 reached without witness rounds. A version still needs about 16 of that disk's writes.
 
 ## Links too slow for the token itself
 
