@@ -183,3 +183,84 @@ The [runs on 32 cores](data-plane-at-scale.md) used 27 to 28 of them and up to 9
 A machine has at most 8 cores and 32 GiB. Questions a and c need 24 of them, to stay near two thirds of the memory and half of the cores, because a
 cohort's visits start together on the machines of one region. Question b uses the same machines, since it is the baseline of c. A further machine runs the readers.
 The run for b ends with real power losses, because the log of diffs, the witness rounds and the reservations have only met SIGKILL, which keeps the page cache.
+
+### Method
+
+    parallax multihost prepare SCENARIO prepared --lookahead-depth D     # then `run` and `merge`
+    python -m benchmarks.handoff.summarize_hosts results SCENARIO --from-s 40
+
+The machines were virtual, with 8 AMD EPYC cores and a tunneled network. They shared physical cores with others. *Steal* is the time that their CPUs waited for those, and "busy" includes it.
+Every column below is **one run**. Figures cover the window, and reads the time from 0 to its end. No run had a violation.
+Runs 1 to 3 used unpublished commits, so the table names the nearest one on the main branch.
+
+| | 1: b | 2: c | 3: a | 4: b | 5: c |
+|---|---|---|---|---|---|
+| Sites, adapter, depth | 600, 16 MB, 256 | 2,000, 16 MB, 256 | 600, 84 MB, 320 | 600, 16 MB, 256 | 2,000, 16 MB, 256 |
+| Commit | `a05192c9`, traced | with change 1, traced | `2586a15a` | `bf603a44` | `bf603a44` |
+| Window, s | 40 to 234 | 80 to 202 | 60 to 320 | 40 to 213 | 40 to 213 |
+| **Updates a second** | 40.8 | 21.0 | 17.8 | **50.1** | **37.2** |
+| **Sites computing** | 25 | 13 | **201**; 211 in the second half | 31 | 22 |
+| MB an update | 6.5 | 15.2 | **21.9**; 23.4 from 0 | 5.7 | 12.1 |
+| Reads answered | 2,342, all | 98.2% | **3,203, all** | 2,133, all | 2,588 until 263 s, all |
+| Read median, p99, s | 0.15, 1.06 | 0.20, 8.7 | 0.59, 2.6 | 0.13, 0.52 | 0.16, 0.81 |
+| Versions: staged, published, at s | 121, 194 | 132, never | 124, 218; 244, 304 | 121, 176 | 122, 182 |
+| Median node, % of a core | 3.6 | 2.6 | 3.0 | 4.0 | 2.4 |
+| Busy, of 192 cores; of that, steal | 70 | 98 | 77; 11 | 70; 14 | 99; 11 |
+| Memory, GB | 122 | 227 | 230 | 127 | 227 |
+
+In runs 1 and 2, one machine lost about 40% of its time to steal. A slot between two of its sites took 73 and 160 ms, against 11 to 20 on quiet ones. In run 2 it held the token until a regeneration.
+That machine and the three with the next most steal were replaced after the first 90 s of another run of a, whose walk had not begun. Steal then came and went on the others, with up to 4 of a machine's 8 cores.
+
+**A wrong guess:** the 84 MB adapter took 230 to 266 GB, half of the estimate. Twelve to sixteen machines would have held it.
+
+### Power losses
+
+Run 1 went on for 200 s with real power losses at full rate: of region 1, of region 4, of regions 0 and 2 within five seconds, and then of all 24 machines. The state directories were on disks that drop
+unsynced writes, and the runtime directories were deleted as by a reboot. **The checker found no violation in 13,002 saved updates.** There were two regenerations, and one replacement of the committee, after the loss of all.
+
+| Loss | One region | Another | Two regions | All |
+|---|---|---|---|---|
+| Longest wait for a save, s | 5.5 | 3.3 | 4.1, 7.1 | 39, of which 26 passed before 60% of the nodes ran again |
+
+Of the charged visits, 2.7% were dropped. Running sites answered 3,409 of 3,410 reads. One healthy trainer produced NaN and was refused, which fits [a bug in the preconditioner](bugs/nan-preconditioner.md) that was fixed afterwards.
+
+### Where a slot goes
+
+From `trace_token.py`, in milliseconds: mean, and median. Runs 1 (40 to 140 s) and 2 both had the slow machine.
+
+| | 600 sites | 2,000 sites | Roofline: 600, 2,000 |
+|---|---|---|---|
+| Declared delay | 7.1, 6.0 | 8.7, 6.5 | 7.1, 8.7 |
+| Transmission of 3.8 and 5.2 kB, proxies, tunnels and wake-ups | 7.9, 2.1 | 13.1, 2.3 | about 0.5, 0.7 |
+| Holder on a CPU | 4.1, 3.5 | 5.5, 4.7 | 3.5, 4.7 as the code is |
+| Holder in the run queue | 1.4, 0 | 10.4, 0.2 | 0 |
+| Holder without a result | 3.4, 0 | 2.8, 0 | 0 |
+| **Slot** | 24.3, 13.8 | 40.5, 16.1 | **11.1, 14.1** |
+
+So the token could make 90 turns a second among 600 sites. On the quietest machines of run 4, a slot between two local sites took 11 ms.
+
+**The acceptors are the product's own limit.** About every 15 s one of them sent a cohort's checkpoint 2 to 4 s after its record, and the token then stopped at that cohort. Slots above 0.5 s took 20% of
+run 1's traced time and 14% of run 4's window. An acceptor spent 20 ms of CPU time on an update in five threads, and 31% of its samples were the kernel's switches between them.
+Each large NumPy call releases the interpreter lock, and waits to get it back. Checking a diff is 1.2 ms of arithmetic, and took a thread 31 ms.
+
+| | Change | Gain by itself |
+|---|---|---|
+| 1 | The linear hash converts and multiplies 32 pages in two calls instead of 40, the norm is one call, and pages are joined without releasing the lock | In a profile of a live acceptor, before and after: the hash 19 to 9 ms of a thread's time for each diff, the norm 4 to 1.5, the whole check 31 to 20 |
+| 2 | A holder searches for a quorum of members only while its record has two lists of them | The search took 0.1 ms of a turn at 600 sites and 0.4 ms at 2,000. Not timed afterwards |
+
+The rise from 40.8 to 50.1 also includes cheaper polls, the replaced machines and the removal of the tracer, so it is not the gain of these changes.
+A benchmark of the jobs beside a spinning thread varied tenfold between repetitions on a shared host, and was dropped.
+
+A further run of 80 s, at `81b8f653` and about 36 updates a second, logged the acceptors' jobs:
+
+- A sum of 60 to 80 diffs still ran for 0.6 to 1.6 s on 0.16 to 0.31 s of CPU time, and the next could start only after it. So an acceptor sums 50 to 100 diffs a second, which is the token's rate within a burst.
+- About every 2 s some acceptor replayed up to 350 diffs from its disk to answer a request for weights, for up to 4 s. Most late checkpoints coincided with such a replay.
+- A wrong guess was that the sums fall back to a replay when their head moves back to the anchor. That happened once.
+
+An acceptor needs about 3 ms of arithmetic for an update and 6 ms of its event loop, which would allow 160 a second. Not built: running the sums in a process of their own, and answering requests for weights from the summed copy.
+
+### A second question
+
+2,000 sites kept 74% of the rate of 600 in runs 4 and 5. That does not yet answer c: their machines had 83 sites each against 25, and every witness round wakes all of a machine's nodes at once.
+A depth of 256 also gives 20 regions runs of only 13 sites, and leaves 3 s for a late checkpoint. Is the rest of the loss the product's, or that of shared CPUs?
+The next runs use the final engine at depth 384, with 600 sites on 24 machines and 2,000 on 48. Equal density would take 80. The run of 600 repeats the power losses, because the backups and reservations have changed since.
