@@ -39,6 +39,8 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [One checkpoint for each cohort](cohort-checkpoints.md)
 - [CPU time outside the data plane](cost-per-update.md)
 - [The token's hop](token-hop.md)
+- [The walk's clock](walk-clock.md)
+- [Failover at the full rate](failover-under-lookahead.md)
 - [Small depths with short visits](small-depths.md)
 - [Rounded checkpoints](rounded-checkpoints.md)
 - [Core-seconds per update: trainers, idle nodes and proxies](trainer-and-node-cost.md)
