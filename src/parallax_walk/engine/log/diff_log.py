@@ -30,7 +30,7 @@ from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.forks import is_on_line
 from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
-from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.protocol.saves import get_diff_hash
 
 # A checkpoint is due once the diffs after the last one are this many times its size.
@@ -42,6 +42,8 @@ MAX_LAG_COUNT = 4 * MAX_UNCOMMITTED_COUNT
 MAX_DELTA, MAX_MAGNITUDE = 2**17, 2**28
 # The wait for a record that is committed before it arrives.
 RECORD_TIMEOUT_S = 0.2
+# After this long without a commit, a log may start from the weights of an uncommitted election.
+STALL_TIMEOUT_S = 2.0
 # A log is current while it lacks no committed record that is older than this.
 MAX_CURRENT_LAG_MS = 1000
 FETCH_PURPOSE = "log"
@@ -276,10 +278,10 @@ class DiffLog:
                 self._weights.store(record.weights_hash)
         elif record is None:
             if now - self._connected_at > RECORD_TIMEOUT_S:
-                self._store_committed_weights()
+                self._restart_log(chain)
         elif missing and self._needs_weights(missing[-1]):
             if missing[-1].slot <= anchor.slot:
-                self._store_committed_weights()
+                self._restart_log(chain)
             else:
                 self._store_weights(chain.get_prefix(missing[-1].slot - anchor.slot + 1))
         elif self._chain_length > 2 * self.get_checkpoint_interval() and not files.queue_length:
@@ -302,6 +304,18 @@ class DiffLog:
             or record.weights_hash in self._unlinked_hashes
             or self._pool.has_failed(get_diff_hash(record) or b"")
         )
+
+    def _restart_log(self, chain: Chain) -> None:
+        """No acceptor may have the committed weights, but a candidate has those of its record."""
+        entries, is_fetching = chain.get_linked_prefix().entries, self._target.committed is not None
+        counts = [i + 1 for i, e in enumerate(entries) if i and e.record.kind is Kind.REGENERATE]
+        is_stalled = self._context.get_time() - self._committed_at > STALL_TIMEOUT_S
+        is_arriving = is_fetching and self._weights.is_transferring(FETCH_PURPOSE)
+        if counts and is_stalled and not is_arriving:
+            self._target.committed = None
+            self._store_weights(chain.get_prefix(counts[-1]))
+        else:
+            self._store_committed_weights()
 
     def _store_weights(self, chain: Chain) -> None:
         if self._weights.require_tail(FETCH_PURPOSE, chain, ACCEPTOR_PRIORITY):
