@@ -117,4 +117,5 @@ A second run alternated three settings every 10 s, with 330 to 380 reads for eac
 Not built: reusing a confirmation for a second, while every site delays a new version by two. It removes the round only at busy sites,
 delays 1.7% of the reads by up to 2 s, and lets a clock error break the order of ordinary reads.
 
-So the target is missed on one saturated host, and the remaining bottleneck is its CPUs.
+So the target is missed on one saturated host, and the remaining bottleneck is its CPUs. On [24 machines](separate-machines.md) at depth 256 and 50 updates
+a second, the p99 was 0.52 s, and that of the wait for the quorum 0.27 s (`bf603a44`, one run).

@@ -69,4 +69,5 @@ their noise and the verdict are unchanged. Fewer evaluators, or stopping at the 
 With the first three changes (`55ef6be6`, 600 nodes, depth 128, three runs), the first version was staged at 123 s and published at 169 to 172 s.
 An evaluation still took 12 to 16 s at the median, because it has the trainers' priority on a host with 28 to 30 of 32 cores busy.
 The rate fell from 21 to 26 updates a second to 11 to 15 for 40 s. Evaluations (about 35 core-seconds a version on 200 nodes) and conversions
-(20 ms a site, measured alone) explain only a small part of that. The large adapter was not run again on real nodes.
+(20 ms a site, measured alone) explain only a small part of that. The fourth change was not timed on real nodes: its one run, on 200, published a version and then hit its time limit.
+On [24 machines](separate-machines.md), 600 sites with the large adapter published two versions.
