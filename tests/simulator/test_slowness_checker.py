@@ -67,3 +67,14 @@ def test_long_visit_is_no_delay_on_a_fast_clock():
     simulation.get_visit_s = lambda site: 25.0
     simulation.wait_for_saves(12, timeout_s=500)
     assert not simulation.list_excluded_sites()
+
+
+def test_hung_visit_is_a_delay_although_lookahead_begins_during_it():
+    simulation = create_simulation(4, 0)
+    site = simulation.get_route()[2]
+    simulation.machines[site].is_trainer_hung = True
+    simulation.loop.run_for(3)
+    simulation.authority.set_lookahead_depth(2)
+    chosen = simulation.checker.chosen
+    assert simulation.loop.run_until(lambda: any(x.kind is Kind.SKIP for x in chosen), 40)
+    assert simulation.hosts[site].engine.context.manifest.training.lookahead_depth == 2

@@ -27,6 +27,7 @@ class SlownessChecker:
         self._hosts = hosts
         # By record hash, when the turn after it began, and when each debt is paid.
         self._proposals: dict[bytes, tuple[float, dict[Holder, int]]] = {}
+        self._manifest_serials: dict[bytes, int] = {}
         self._suspended_at: dict[int, float] = {}
         self._fault_at, self._min_train_s = -math.inf, math.inf
         # By boot id, whether each pass since the last other turn had a cause.
@@ -43,6 +44,7 @@ class SlownessChecker:
         record, host = entry.record, self._hosts[entry.record.author]
         if record.visit is not None:
             self._min_train_s = min(self._min_train_s, record.visit.train_s)
+        self._manifest_serials[record.hash] = record.manifest_serial
         self._check_debts(entry)
         if record.kind is Kind.REGENERATE:
             self._fault_at = self._simulation.loop.now
@@ -95,10 +97,12 @@ class SlownessChecker:
 
     def _was_delayed(self, record: Record, turn_started_at: float) -> bool:
         """Return whether a sequential turn took longer than a tolerable training."""
-        training = self._hosts[record.author].engine.context.manifest.training
+        simulation = self._simulation
+        # The turn began under the parent's manifest, whatever its site has installed since.
+        serial = self._manifest_serials.get(record.parent_hash, record.manifest_serial)
+        training = next(x.training for x in simulation.manifests.values() if x.serial == serial)
         if training.get_lookahead_depth(record.update_count - (record.visit is not None)):
             return False
-        simulation = self._simulation
         free_s = MAX_SLOWDOWN * self._min_train_s
         train_s = min(record.visit.train_s, free_s) if record.visit else 0.0
         train_s /= simulation.machines[record.author].clock_rate
