@@ -93,4 +93,4 @@ The coordinator now sends both to a site outside the log. No save waits for that
 
 `models/diff_backups.pml` has the receipts, the deletion of files, a new learner and a replacement. Its first version failed: a snapshot that a replacement abandons can have been the only backup of
 a witnessed update. The candidate's own copy covers that until the next backup, which precedes the next save, and the model now says so. It also showed that a newer snapshot must not release an older one
-before it is witnessed. The code had that rule only as a side effect of another pin, so a test now holds it. The simulator checks the backups of every save against the disks' files.
+before it is witnessed. The code had that rule only as a side effect of another pin, so a test now holds it. Two sites with two records did not fit in 6 GB, and a variant with only one delayed receipt had no fewer states. The simulator checks the backups of every save against the disks' files.
