@@ -209,9 +209,9 @@ Runs 1 to 3 used unpublished commits, so the table names the nearest one on the 
 | Memory, GB | 122 | 227 | 230 | 127 | 227 |
 
 In runs 1 and 2, one machine lost about 40% of its time to steal. A slot between two of its sites took 73 and 160 ms, against 11 to 20 on quiet ones. In run 2 it held the token until a regeneration.
-That machine and the three with the next most steal were replaced after the first 90 s of another run of a, whose walk had not begun. Steal then came and went on the others, with up to 4 of a machine's 8 cores.
+That machine and the three with the next most steal were replaced after the first minute of another run of a, whose walk had not begun. Steal then came and went on the others, with up to 4 of a machine's 8 cores.
 
-**A wrong guess:** the 84 MB adapter took 230 to 266 GB, half of the estimate. Twelve to sixteen machines would have held it.
+**A wrong guess:** the 84 MB adapter took 230 to 266 GB, half of the estimate. Sixteen machines would have held it.
 
 ### Power losses
 
@@ -245,7 +245,7 @@ Each large NumPy call releases the interpreter lock, and waits to get it back. C
 
 | | Change | Gain by itself |
 |---|---|---|
-| 1 | The linear hash converts and multiplies 32 pages in two calls instead of 40, the norm is one call, and pages are joined without releasing the lock | In a profile of a live acceptor, before and after: the hash 19 to 9 ms of a thread's time for each diff, the norm 4 to 1.5, the whole check 31 to 20 |
+| 1 | The linear hash converts and multiplies 32 pages in two calls instead of 40, the norm is one call, and pages are joined without releasing the lock | In a profile of a live acceptor, before and after: the hash 19 to 9 ms of a thread's time for each diff, the norm 4.2 to 1.3, the whole check 31 to 20 |
 | 2 | A holder searches for a quorum of members only while its record has two lists of them | The search took 0.1 ms of a turn at 600 sites and 0.4 ms at 2,000. Not timed afterwards |
 
 The rise from 40.8 to 50.1 also includes cheaper polls, the replaced machines and the removal of the tracer, so it is not the gain of these changes.
