@@ -264,3 +264,41 @@ An acceptor needs about 3 ms of arithmetic for an update and 6 ms of its event l
 2,000 sites kept 74% of the rate of 600 in runs 4 and 5. That does not yet answer c: their machines had 83 sites each against 25, and every witness round wakes all of a machine's nodes at once.
 A depth of 256 also gives 20 regions runs of only 13 sites, and leaves 3 s for a late checkpoint. Is the rest of the loss the product's, or that of shared CPUs?
 The next runs use the final engine at depth 384, with 600 sites on 24 machines and 2,000 on 48. Equal density would take 80. The run of 600 repeats the power losses, because the backups and reservations have changed since.
+
+These machines had older EPYC cores without AVX-512, so the two columns compare only with each other. Ten of 52 were left out before their first run, for 9 to 39 s of steal during their set-up. No run had a violation, and no trainer failed.
+
+| `392e7b6a`, depth 384, 40 to 215 s, one run each | 6: 600 sites | 7: 2,000 sites |
+|---|---|---|
+| Machines, sites on each | 20, 30 | 42, 48 |
+| Busy, %; steal, cores | 44; 6 | 32; 7 |
+| **Updates a second** | **44.0** | **25.4**, or 58% |
+| MB an update | 7.1 | 17.8 |
+| Reads answered; p99, s | 2,143, all; 1.25 | 2,117, all; 1.32 |
+| Version: staged, published, at s | 122, 155 | 128, 191 |
+| Median node, % of a core | 4.4 | 2.4 |
+| Record to checkpoint, to save: mean, s | 1.3, 2.1 | 2.2, 4.4 |
+| `fetch_timed_out` events from 0 | 1,117 | 1,075 |
+
+**The loss is the product's.** No machine of run 7 was ever 90% busy, yet slots above 0.5 s took over 70 of its 175 s, most of them waiting for a checkpoint. The other slots took about 20 ms, as among 600 sites.
+The acceptors' processes used 1.0 to 1.6 cores. Among 2,000 sites a diff crosses more links to reach them (5.1 against 2.4 MB an update in runs 5 and 4), so they may also relay more, which was not measured.
+
+**A wrong guess:** a greater depth was to hide late checkpoints. Run 6 had four times the timeouts of run 4, on slower cores. In run 7 the diffs that waited for the token took up to 108 MB, and
+exceeded the acceptors' limit of 83 MB for 6% of the time. The oldest are then evicted, and those are needed next. At depth 256 they took at most 51 MB. That limit should follow from the depth.
+
+**Run 7 ended in an overload, which is not fixed.** From 195 s until its end at 245 s it saved about 130 updates, and from 215 s the token nearly stood. Four or five acceptors stayed near or above one core,
+and the links carried 300 to 550 MB a second. The whole run had 27,000 requests for diffs and 23,000 for weights, where run 4 had 98 and 2,800. The pool of diffs was within its limit by then.
+The likely mechanism, from the code: a witness round that lacks its keepers after 1 s acknowledges no save, the receivers then download complete weights, and each answer costs an acceptor a replay of its log.
+Every proposed update was in the ledger at the end. The run does not show whether the walk would have recovered. The simulator has no CPU limit, and no test reproduces this.
+
+Run 6 went on with power losses of 120 sites, of 120 and 90 within five seconds, and of all. **The checker found no violation in 12,421 saved updates.** The longest waits for a save were 3.7, 8.5 and 56 s. The last ended
+21 s after 60% of the nodes ran again, with a replacement of the committee. Of the charged visits 4.7% were dropped, and running sites answered 3,201 of 3,206 reads.
+
+### Answers
+
+| | Target | Result |
+|---|---|---|
+| a | 200 sites, 25 MB, 99.9% of the reads | Met in one run, before the last changes: 211 in the second half, 23.4 MB, all reads, two versions |
+| b | 50 updates a second | 50.1 in one run at depth 256. The final engine made 44.0 at depth 384 on slower cores. The token's roofline is 90 |
+| c | 90% of the rate of 600 | **Missed:** 74% at depth 256 and 58% at depth 384. The token's roofline at depth 256 is 79%, and the acceptors lose the rest. The median node costs no more than among 600 |
+
+The two clusters took 192 core-hours.
