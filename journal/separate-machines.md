@@ -299,6 +299,6 @@ Run 6 went on with power losses of 120 sites, of 120 and 90 within five seconds,
 |---|---|---|
 | a | 200 sites, 25 MB, 99.9% of the reads | Met in one run, before the last changes: 211 in the second half, 23.4 MB, all reads, two versions |
 | b | 50 updates a second | 50.1 in one run at depth 256. The final engine made 44.0 at depth 384 on slower cores. The token's roofline is 90 |
-| c | 90% of the rate of 600 | **Missed:** 74% at depth 256 and 58% at depth 384. The token's roofline at depth 256 is 79%, and the acceptors lose the rest. The median node costs no more than among 600 |
+| c | 90% of the rate of 600 | **Missed:** 74% at depth 256 and 58% at depth 384. The token's roofline at depth 256 is 79%. At depth 384, late checkpoints lose most of the rest. The median node costs no more than among 600 |
 
 The two clusters took 192 core-hours.
