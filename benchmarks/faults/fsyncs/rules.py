@@ -114,13 +114,24 @@ class PromiseChecker:
                 check_rule("saved: weights", count >= MIN_WEIGHT_COPY_COUNT)
 
     def _check_releases(self, site: int) -> None:
-        """The nth diff that a process sends has cost at least the total of its nth charge."""
-        release_times: dict[int, dict[object, float]] = {}
+        """The nth update that a process sends has cost at least the total of its nth charge.
+
+        A pushed diff gets a new id when it is repeated, so its base identifies the update.
+        """
+        records = self._records
+        own_bases = {
+            records[item.parent_hash].weights_hash
+            for item in records.values()
+            if item.author == site and item.visit and item.parent_hash in records
+        }
+        release_times: dict[int, dict[bytes, float]] = {}
         shares: dict[int, list[float]] = {}
         for time, process_index, content in self._timelines[site].outputs:
             match content:
-                case DiffChunk(diff_id) | StagedChunk(diff_id, needs_receipt=True):
-                    release_times.setdefault(process_index, {}).setdefault(diff_id, time)
+                case DiffChunk(_, base_hash) if base_hash in own_bases:
+                    release_times.setdefault(process_index, {}).setdefault(base_hash, time)
+                case StagedChunk(diff_hash, needs_receipt=True):
+                    release_times.setdefault(process_index, {}).setdefault(diff_hash, time)
                 case {"event": "privacy_charged", "spent_share": share}:
                     shares.setdefault(process_index, []).append(share)
         for index, times in release_times.items():
