@@ -358,7 +358,8 @@ class Checker:
             raise ViolationError(f"P2: site {host.site} saved slot {slot}, which is not witnessed")
         if record.hash in self.saved:
             raise ViolationError(f"P2: slot {slot} was saved twice")
-        self._copies.check_save(host.site, record)
+        members = host.engine.context.topology.static_view.members
+        self._copies.check_save(host.site, record, len(members))
         self.saved[record.hash] = record
         later = [p for p in self.plans if p.entry.record.generation > record.generation]
         if later and not self.history.newest.has_retained(record):

@@ -14,6 +14,8 @@ from parallax_walk.testbed.simulator.machine import Machine
 
 # Four voters and a receiver. It is independent of the protocol's constant, which it checks.
 REQUIRED_COPY_COUNT = 5
+# The acceptors and the learner. With no more members, none is left to store a backup.
+LOG_SITE_COUNT = 8
 _parse_name = lru_cache(1 << 14)(parse_blob_name)
 
 
@@ -51,7 +53,7 @@ class CopyChecker:
         # By site, its saves for which its disk has had only the diff so far.
         self._diff_saves: dict[int, list[Record]] = defaultdict(list)
 
-    def check_save(self, site: int, record: Record) -> None:
+    def check_save(self, site: int, record: Record, member_count: int) -> None:
         """The receiver needs weights that contain the update, or its diff and five such disks."""
         machine = self._machines[site]
         if site in self.damaged_sites:
@@ -65,7 +67,10 @@ class CopyChecker:
         self._diff_saves[site].append(record)
         if not self._history.is_ancestor(record, self._protected):
             self._count_copies(site, record)
-        self._check_backups(site, record)
+        if member_count > LOG_SITE_COUNT:
+            self._check_backups(site, record)
+        else:
+            self._backed_up = record
 
     def _check_kept_diffs(self, machine: Machine) -> None:
         """A site deletes the diff of its save only for weights that contain the update."""
