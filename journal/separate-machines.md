@@ -288,7 +288,7 @@ exceeded the acceptors' limit of 83 MB for 6% of the time. The oldest are then e
 **Run 7 ended in an overload, which is not fixed.** From 195 s until its end at 245 s it saved about 130 updates, and from 215 s the token nearly stood. Four or five acceptors stayed near or above one core,
 and the links carried 300 to 550 MB a second. The whole run had 27,000 requests for diffs and 23,000 for weights, where run 4 had 98 and 2,800. The pool of diffs was within its limit by then.
 The likely mechanism, from the code: a witness round that lacks its keepers after 1 s acknowledges no save, the receivers then download complete weights, and each answer costs an acceptor a replay of its log.
-Every proposed update was in the ledger at the end. The run does not show whether the walk would have recovered. The simulator has no CPU limit, and no test reproduces this.
+Every proposed update was in the ledger at the end. The run does not show whether the walk would have recovered. The simulator has no CPU limit. An expected failure in `tests/engine/test_missing_keepers.py` shows only the first step: keepers that reply 1.2 s late cause such downloads.
 
 Run 6 went on with power losses of 120 sites, of 120 and 90 within five seconds, and of all. **The checker found no violation in 12,421 saved updates.** The longest waits for a save were 3.7, 8.5 and 56 s. The last ended
 21 s after 60% of the nodes ran again, with a replacement of the committee. Of the charged visits 4.7% were dropped, and running sites answered 3,201 of 3,206 reads.

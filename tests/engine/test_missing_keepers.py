@@ -1,8 +1,12 @@
 """Rounds without enough keepers make receivers download weights, which must not stop the walk."""
 
-from parallax_walk.engine.consensus import receiver_role
+from functools import partial
+
+import pytest
+
+from parallax_walk.engine.consensus import backup_writer, receiver_role
 from parallax_walk.engine.log.messages import BackupStored
-from parallax_walk.engine.messages import WeightsChunk, WeightsMissing, WeightsRequest
+from parallax_walk.engine.messages import WeightsChunk, WeightsKept, WeightsMissing, WeightsRequest
 from parallax_walk.engine.weights.server import COPY_PRIORITY
 from parallax_walk.testbed.scenario import create_scenario
 from tests.engine.test_diff_log import Traffic, create_simulation, list_keepers
@@ -42,3 +46,17 @@ def test_acceptor_prepares_one_copy_at_a_time():
 
     assert list_replies(WeightsMissing, [1, 2, 3]) == {2, 3}
     assert list_replies(WeightsChunk, [4]) == {1, 4}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a round counts no keeper that replies after it"
+)
+def test_late_replies_of_busy_keepers_cause_no_downloads_from_them(monkeypatch):
+    monkeypatch.setattr(backup_writer, "SNAPSHOT_INTERVAL", 1000)
+    simulation = create_simulation(20)
+    traffic = Traffic(simulation)
+    for host in simulation.hosts.values():
+        handlers = host.engine.context.network._handlers[WeightsKept]
+        handlers[0] = partial(simulation.loop.call_later, 1.2, host, handlers[0])
+    simulation.loop.run_for(3.5)
+    assert not [x for x in traffic.list_messages(WeightsRequest) if x.priority == COPY_PRIORITY]
