@@ -68,7 +68,8 @@ Its size, from the files on the simulated disks: least, median and greatest of 3
 
 The larger figures of the last two columns are sites that fetch weights to release their diffs. With versions they need not, and the middle column stays at 9 until the next one.
 
-- **By number, a save is logged with no less protection than in 0.5.0.** No eight disks lose it, where seven or eight did. When log sites lag, the rule demands five disks with the weights
+- **By number, a save is logged with no less protection than in 0.5.0.** It takes nine disks, where seven or eight sufficed. Without a learner it takes eight: we first stated nine
+  for all saves, and an independent check on real nodes refuted that. In two runs with terms of under a second, 8 and 21 of about 100 simulated saves had eight. When log sites lag, the rule demands five disks with the weights
   and a backup, or else the rule of 0.5.0 itself: four voters and the receiver's own weights.
 - **By set, it is not.** The log and the backups of an earlier update lose a save whose receiver survives. In 0.5.0 they did not. To avoid that, each receiver needs the exact weights of
   its record. It lacks all the updates since its visit began, whose sum is 1.6 to 2.7 MB for a diff of 0.15 MB. That is a second checkpoint for every update, and the cost that the log exists to remove.

@@ -10,7 +10,7 @@ import pytest
 from parallax_walk.engine.consensus.backup_tracker import BackupTracker
 from parallax_walk.engine.log.messages import WeightsBackupRequest
 from parallax_walk.engine.messages import LedgerRequest, Propose, TreeRequest
-from parallax_walk.engine.visits import early_turn, record_builder
+from parallax_walk.engine.visits import committee, early_turn, record_builder
 from parallax_walk.engine.visits.committee import CommitteeFields
 from parallax_walk.engine.visits.outcome import Outcome
 from parallax_walk.protocol.messages import Commit
@@ -60,16 +60,29 @@ def restart_without(simulation, sites):
 
 
 @pytest.mark.parametrize(("site_count", "depth"), [(17, 6), (24, 2), (40, 24)])
-def test_no_eight_disks_can_lose_an_update_when_it_is_logged_as_saved(site_count, depth):
-    simulation, counts = create_simulation(site_count, depth), []
+def test_nine_disks_hold_a_save_while_the_log_has_a_learner(site_count, depth):
+    assert count_least_disks(create_simulation(site_count, depth), 40) == MIN_DISK_COUNT
+
+
+@pytest.mark.parametrize(("site_count", "depth"), [(17, 6), (24, 2)])
+def test_eight_disks_hold_a_save_across_rotations(monkeypatch, site_count, depth):
+    simulation = create_simulation(site_count, depth)
+    monkeypatch.setattr(committee, "TERM_DEADLINE_COUNT", 0.01)
+    assert count_least_disks(simulation, 60) == MIN_DISK_COUNT - 1
+    assert sum(record.closes_term for record in simulation.checker.chosen[-60:]) > 1
+
+
+def count_least_disks(simulation, save_count):
+    """Return the size of the smallest fatal set at any of the next `saved` events."""
+    counts = []
 
     def count_disks(now, site, event, fields):
         if event == "saved":
             counts.append(count_fatal_disks(simulation, fields["step"]))
 
     simulation.listeners.append(count_disks)
-    simulation.wait_for_saves(40)
-    assert min(counts) == MIN_DISK_COUNT
+    simulation.wait_for_saves(save_count)
+    return min(counts)
 
 
 @pytest.mark.parametrize("index", range(MIN_DISK_COUNT))
