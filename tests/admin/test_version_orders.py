@@ -60,6 +60,13 @@ def test_reconciliation_keeps_the_orders_of_both_copies(tmp_path, monkeypatch):
         assert merged.withdrawn_versions == (create_order(2),)
 
 
+def has_final_verdict(status):
+    """A paused walk still stages and judges its last step."""
+    judged_steps = {status.published_step, *(item.step for item in status.held_versions)}
+    is_idle = status.pause_reason and status.commit_age_s > 2 and status.evaluating_step is None
+    return is_idle and status.step in judged_steps
+
+
 def test_real_nodes_serve_a_retained_version_and_refuse_a_withdrawn_one(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
 
@@ -72,9 +79,7 @@ def test_real_nodes_serve_a_retained_version_and_refuse_a_withdrawn_one(tmp_path
             await cluster.apply_change("retain", retained, "--reason", "study", "--url", url)
             await cluster.wait_for_status("s001", lambda s: s.published_step > retained)
             await cluster.apply_change("pause")
-            await cluster.wait_for_status(
-                "s001", lambda s: s.commit_age_s > 2 and s.evaluating_step is None
-            )
+            await cluster.wait_for_status("s001", has_final_verdict)
             step = (await cluster.run_command(*export))["step"]
             await cluster.apply_change("withdraw", step, "--reason", "unsafe", "--url", url)
 

@@ -33,7 +33,9 @@ def test_snapshot_erases_the_absent_notes_of_its_source_alone(tmp_path, omitted_
     for absent_count in (2, 0):
         assert store_rows(tmp_path, *rows[2:], options=SNAPSHOT)["absent_count"] == absent_count
     assert read_all_notes(tmp_path) == get_texts(rows[2:] + other_rows)
-    assert b"<1>" not in read_directory_bytes(tmp_path / "out")
+    stored_bytes = read_directory_bytes(tmp_path / "out")
+    # Three bytes alone occur by chance in the store's random digests.
+    assert b"<1> The" not in stored_bytes and b"<2> The" in stored_bytes
 
 
 @pytest.mark.parametrize("version", ["", 1])

@@ -12,6 +12,7 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import WorkerError
 from parallax_walk.waiting import wait_until
 from parallax_walk.workers import connection, inference_client, load_watchdog, trainer_client
+from parallax_walk.workers.messages import Finished
 from tests.workers.test_inference_client import generate_text, run_with_client
 from tests.workers.worker_setup import INITIAL_WEIGHTS, NOTES, SETTINGS, start_trainer
 
@@ -74,15 +75,29 @@ def test_requests_to_a_hung_worker_do_not_accumulate(fork_server, monkeypatch):
     run_with_client(fork_server, suspend_worker)
 
 
-def test_trainer_that_hangs_in_a_cancelled_visit_is_replaced(fork_server, monkeypatch):
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_trainer_that_hangs_in_a_cancelled_visit_is_replaced(fork_server, monkeypatch, is_finished):
+    """Unless `is_finished`, it hangs between the result of the first visit and its `Finished`."""
+    handle_message = trainer_client.TrainerClient._handle_message
+
+    def drop_finished(trainer, message):
+        if not isinstance(message, Finished):
+            handle_message(trainer, message)
+
     async def suspend_worker():
         async with start_trainer(fork_server.create_config()) as trainer:
             await fork_server.wait_for_worker_count(0)
-            await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, 300)
-            (worker,) = fork_server.list_workers()
-            worker.suspend()
-            trainer.start_visit(INITIAL_WEIGHTS, SETTINGS, 0, 0, 0.1, lambda _: None)
-            trainer.cancel_visit()
+            with monkeypatch.context() as patch:
+                # Only the watchdog may end the worker.
+                patch.setattr(trainer_client, "IDLE_TIMEOUT_S", 300)
+                if not is_finished:
+                    patch.setattr(trainer_client.TrainerClient, "_handle_message", drop_finished)
+                await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, 300)
+                await wait_until(lambda: trainer._runner.is_worker_busy != is_finished)
+                (worker,) = fork_server.list_workers()
+                worker.suspend()
+                trainer.start_visit(INITIAL_WEIGHTS, SETTINGS, 0, 0, 0.1, lambda _: None)
+                trainer.cancel_visit()
             await wait_until(lambda: not worker.is_running(), 20)
             await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, 300)
 
