@@ -1,0 +1,259 @@
+"""Checks a recorded history against the promises. It imports nothing from the product."""
+
+import base64
+import json
+import math
+import sys
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import accumulate, pairwise
+from pathlib import Path
+from typing import Any
+
+MARKER = "QZXMARKERJV"
+# Batching changes the order of float32 additions.
+LOGPROB_TOLERANCE = 1e-5
+TURN_KINDS = ("update", "pass", "skip")
+
+Entry = dict[str, Any]
+History = defaultdict[str, list[Entry]]
+Violations = Iterator[tuple[str, object]]
+
+
+def load_history(path: Path) -> History:
+    """Group the entries by type, and the nodes' log lines also by event."""
+    history: History = defaultdict(list)
+    for entry in json.loads(path.read_text()):
+        history[entry["type"]].append(entry)
+        if entry["type"] == "log":
+            history[f"log.{entry['event']}"].append(entry)
+    return history
+
+
+def list_answers(history: History) -> list[Entry]:
+    return [read for read in history["read"] if read["status"] == 200]
+
+
+def get_published_hashes(history: History) -> dict[int, str]:
+    versions = (row["published"] for row in history["row"])
+    return {version[0]: base64.b64decode(version[1]).hex() for version in versions}
+
+
+def check_chain(history: History) -> Violations:
+    site_ids = history["end"][0]["site_ids"]
+    hashes_by_step: dict[int, str] = {}
+    for parent, row in pairwise(history["row"]):
+        kind, slot = row["kind"], row["slot"]
+        if slot != parent["slot"] + 1 or row["parent_hash"] != parent["hash"]:
+            yield "P4 chain", slot
+        holder = parent["next_holder"] and site_ids[parent["next_holder"][0]]
+        if kind in (*TURN_KINDS, "rollback") and row["author"] != holder:
+            yield "P1 holder", slot
+        if row["epoch"] - parent["epoch"] != (kind == "regenerate"):
+            yield "P1 epoch", slot
+        if row["step"] - parent["step"] != (kind in ("update", "rollback")):
+            yield "P2 step", slot
+        if hashes_by_step.setdefault(row["step"], row["weights_hash"]) != row["weights_hash"]:
+            yield "P2 weights", slot
+        if row["published"][0] < parent["published"][0]:
+            yield "P3 publication order", slot
+        ancestor = kind == "update" and row["visit"][6]
+        if ancestor and (expected := hashes_by_step.get(ancestor[0])):
+            if base64.b64decode(ancestor[1]).hex() != expected:
+                yield "ancestor", slot
+    order_count = sum(c["arguments"][1] == "rollback" and not c["exit_code"] for c in history["command"])
+    if sum(row["kind"] == "rollback" for row in history["row"]) > order_count:
+        yield "repeated rollback", order_count
+    for step, weights_hash in get_published_hashes(history).items():
+        if hashes_by_step.get(step, weights_hash) != weights_hash:
+            yield "P3 published weights", step
+
+
+def check_saves(history: History) -> Violations:
+    rows, ended_at = {row["slot"]: row for row in history["row"]}, history["end"][0]["time"]
+    for event in history["log.saved"]:
+        if (row := rows.get(event["slot"])) is None and event["time"] > ended_at:
+            continue
+        if not row or any(row[x] != event[x] for x in ("author", "epoch", "step", "weights_hash")):
+            yield "P2 lost", event
+    for step, count in Counter(event["step"] for event in history["log.saved"]).items():
+        if count > 1:
+            yield "P2 saved twice", step
+    positions: Counter[str] = Counter()
+    diff_hashes = set()
+    for row in history["row"]:
+        if row["kind"] == "update":
+            position, step_count, diff_hash = (row["visit"][index] for index in (0, 1, 7))
+            if position != positions[row["author"]] or diff_hash in diff_hashes:
+                yield "P2 applied twice", row["slot"]
+            positions[row["author"]] = position + step_count
+            diff_hashes.add(diff_hash or row["hash"])
+
+
+def check_copies(history: History) -> Violations:
+    """Whatever a site has shown as committed, at any time, is in the final ledger."""
+    rows = {row["slot"]: row for row in history["row"]}
+    for entry in history["observed_row"]:
+        if rows.get(entry["slot"], {}).get("hash") != entry["hash"]:
+            yield "P4 observed row", entry
+    for status in history["status"]:
+        row, names = rows.get(status["slot"], {}), ("step", "epoch", "weights_hash")
+        if status["slot"] and any(row.get(name) != status[name] for name in names):
+            yield "P4 status", [status[name] for name in ("site_id", "time", "slot")]
+        if status["has_fork"]:
+            yield "P4 fork alarm", status["site_id"]
+    for disk in history["disk"]:
+        hashes = ((rows.get(slot, {}).get("hash", ""), text) for slot, text in disk["rows"] if slot)
+        if not all(expected.startswith(text) for expected, text in hashes):
+            yield "P4 disk", disk["site"]
+
+
+def check_reads(history: History) -> Violations:
+    answers = sorted(list_answers(history), key=lambda read: read["time"])
+    times = [read["time"] for read in answers]
+    max_steps = [0, *accumulate((read["step"] for read in answers), max)]
+    published = get_published_hashes(history)
+    first_answers: dict[object, Entry] = {}
+    for read in answers:
+        step, kind = read["step"], read["kind"]
+        if kind == "pinned":
+            is_fresh = step == read["requested_step"]
+        elif kind == "min_step":
+            is_fresh = step >= read["requested_step"]
+        else:
+            is_fresh = step >= max_steps[bisect_left(times, read["sent_at"])]
+        if not is_fresh:
+            yield f"P3 stale {kind}", read
+        expected_label = [f"parallax@{step}", step, published.get(step)]
+        if step not in published or any(x != expected_label for x in read.get("labels", [])):
+            yield "P3 label", read
+        if kind == "export" and first_answers.setdefault(step, read)["digest"] != read["digest"]:
+            yield "export", read
+        if "logprobs" in read:
+            first = first_answers.setdefault((step, read["prompt"]), read)
+            if get_distance(first, read) > LOGPROB_TOLERANCE:
+                yield "answer", (first, read)
+    for read in history["read"]:
+        if read["status"] not in (None, 200, 429, 503):
+            if (read["kind"], read["status"]) != ("pinned", 404):
+                yield "error status", read
+
+
+def get_distance(first: Entry, second: Entry) -> float:
+    return max(abs(a - b) for a, b in zip(first["logprobs"], second["logprobs"], strict=True))
+
+
+def list_turn_gaps(history: History) -> Iterator[tuple[int, str, int]]:
+    """Yield the turns, site and last slot of each wait in which no fault affected the site."""
+    proposed_at = {event["slot"]: event["time"] for event in history["log.proposed"]}
+    turns = [row for row in history["row"] if row["kind"] in TURN_KINDS]
+    recoveries = [wait["time"] for wait in history["wait"]] + [math.inf]
+    site_count = len(history["end"][0]["site_ids"])
+    indexes: dict[str, int] = {}
+    for index, row in enumerate(turns):
+        site = row["author"]
+        previous_index, indexes[site] = indexes.get(site, 0), index
+        start = proposed_at.get(turns[previous_index]["slot"], 0.0)
+        end = proposed_at.get(row["slot"], math.inf)
+        faults = [
+            fault
+            for fault in history["fault"]
+            if fault["time"] < end and recoveries[bisect_left(recoveries, fault["time"])] > start
+        ]
+        affected = {name for fault in faults for name in fault["sites"]}
+        neighbors = {e["neighbor"] for e in history["log.link_up"] if e["site"] == site}
+        if site not in affected and len(neighbors - affected) > 1 and len(affected) < site_count / 3:
+            yield index - previous_index, site, row["slot"]
+
+
+def check_progress(history: History) -> Violations:
+    site_count = len(history["end"][0]["site_ids"])
+    for gap in list_turn_gaps(history):
+        if gap[0] > max(2 * site_count - 1, site_count + 16):
+            yield "P5", gap
+    for wait in history["wait"]:
+        if wait["pending"]:
+            yield f"timeout of {wait['name']}", wait["pending"]
+    for event in history["log.node_crashed"] + history["log.output"]:
+        yield "crash or traceback", event
+    for command in history["command"]:
+        if command["arguments"][0] == "audit" and command["exit_code"]:
+            yield "audit", command["output"]
+
+
+def check_privacy(history: History) -> Violations:
+    shares: dict[str, float] = {}
+    for event in history["log.privacy_charged"]:
+        if not shares.get(event["site"], 0.0) < event["spent_share"] <= 1 or event["epsilon"] > 8:
+            yield "budget refund", (shares.get(event["site"]), event)
+        shares[event["site"]] = event["spent_share"]
+    charge_counts = Counter(event["site"] for event in history["log.privacy_charged"])
+    updates = [row for row in history["row"] if row["kind"] == "update"]
+    for site, count in Counter(row["author"] for row in updates).items():
+        if count > charge_counts[site]:
+            yield "uncharged update", site
+    max_shares: dict[tuple[str, str], float] = {}
+    for status in history["status"]:
+        budget = status["privacy_budget"]
+        for name in ("spent_share", "held_out_spent_share"):
+            key = status["site_id"], name
+            if budget and not budget["error"]:
+                max_shares[key] = max(budget[name], max_shares.get(key, 0.0))
+                is_final = status["time"] > history["wait"][-1]["time"]
+                if is_final and budget[name] < max_shares[key] - 1e-6:
+                    yield "final budget", (key, budget[name], max_shares[key])
+    for row in updates:
+        if row["visit"][4:6] != [None, None]:
+            yield "private loss", row["slot"]
+    for name in ("log", "read", "status", "metrics", "command"):
+        if MARKER in json.dumps(history[name]):
+            yield "P6", name
+    for disk in history["disk"]:
+        if set(disk["marked_files"]) - {"node.toml"}:
+            yield "P6", disk["marked_files"]
+
+
+def list_violations(history: History) -> list[tuple[str, object]]:
+    checks = check_chain, check_saves, check_copies, check_reads, check_progress, check_privacy
+    return [violation for check in checks for violation in check(history)]
+
+
+def summarize_history(history: History) -> dict[str, object]:
+    answers = list_answers(history)
+    by_step = {(read["prompt"], read["step"]): read for read in answers if "logprobs" in read}
+    distances = [
+        get_distance(by_step[first], by_step[second])
+        for first, second in pairwise(sorted(by_step))
+        if first[0] == second[0]
+    ]
+    recoveries = [wait["duration_s"] for wait in history["wait"] if wait["name"] == "recovery"]
+    return {
+        "episodes": len(history["episode"]),
+        "faults": dict(Counter(item["kind"] for item in history["fault"] + history["operation"])),
+        "records": dict(Counter(row["kind"] for row in history["row"])),
+        "saves": len(history["log.saved"]),
+        "answers": len(answers),
+        "failed_reads": dict(Counter(r["status"] for r in history["read"] if r["status"] != 200)),
+        "answered_versions": len({read["step"] for read in answers}),
+        "min_distance_between_versions": min(distances, default=None),
+        "max_depth": max(status["lookahead_depth"] or 0 for status in history["status"]),
+        "max_turn_gap": max(list_turn_gaps(history), default=None),
+        "max_recovery_s": round(max(recoveries, default=0), 1),
+        "replacements": len(history["log.committee_replaced"]),
+        "rebuilds": len(history["log.weights_rebuilt"]),
+    }
+
+
+def check_file(path: Path) -> int:
+    history = load_history(path)
+    violations = list_violations(history)
+    print(json.dumps(summarize_history(history)))
+    print("violations:", dict(Counter(name for name, _ in violations)))
+    for name, detail in dict(reversed(violations)).items():
+        print(f"first {name}: {str(detail)[:600]}")
+    return int(bool(violations))
+
+
+if __name__ == "__main__":
+    sys.exit(check_file(Path(sys.argv[1])))
