@@ -14,6 +14,7 @@ from typing import Any
 MARKER = "QZXMARKERJV"
 # Batching changes the order of float32 additions.
 LOGPROB_TOLERANCE = 1e-5
+ROW_COPY_TIMEOUT_S = 30.0
 TURN_KINDS = ("update", "pass", "skip")
 
 Entry = dict[str, Any]
@@ -103,10 +104,14 @@ def check_copies(history: History) -> Violations:
             yield "P4 status", [status[name] for name in ("site_id", "time", "slot")]
         if status["has_fork"]:
             yield "P4 fork alarm", status["site_id"]
+    copied_until = history["end"][0]["time"] - ROW_COPY_TIMEOUT_S
+    old_slots = {event["slot"] for event in history["log.saved"] if event["time"] < copied_until}
     for disk in history["disk"]:
         hashes = ((rows.get(slot, {}).get("hash", ""), text) for slot, text in disk["rows"] if slot)
         if not all(expected.startswith(text) for expected, text in hashes):
             yield "P4 disk", disk["site"]
+        if missing_slots := old_slots - {slot for slot, _ in disk["rows"]}:
+            yield "ledger gap", (disk["site"], min(missing_slots), len(missing_slots))
 
 
 def check_reads(history: History) -> Violations:

@@ -82,6 +82,7 @@ ERRORS: list[tuple[str, Callable[[History], object]]] = [
     ("P4 observed row", lambda h: h["observed_row"][-1].update(hash="00")),
     ("P4 status", lambda h: h["status"][-1].update(weights_hash="00")),
     ("P4 disk", lambda h: h["disk"][0]["rows"].append([1, "zz"])),
+    ("ledger gap", lambda h: h["disk"][0]["rows"].clear()),
     ("P5", starve_site),
     ("P6", lambda h: h["log"][0].update(cause=MARKER)),
     ("budget refund", refund_charge),
