@@ -31,7 +31,9 @@ def create_topology(arguments: argparse.Namespace) -> Scenario:
     scenario = create_scenario(arguments.sites, 6, private=True, seed=arguments.seed)
     site_ids = [site.id for site in scenario.sites]
     pairs = {(link.a, link.b) for link in scenario.links}
-    pairs |= {(min(pair), max(pair)) for pair in (random.sample(site_ids, 2) for _ in site_ids[::2])}
+    pairs |= {
+        (min(pair), max(pair)) for pair in (random.sample(site_ids, 2) for _ in site_ids[::2])
+    }
     return replace(
         scenario,
         links=tuple(ScenarioLink(*pair, 100, random.choice((2, 30))) for pair in sorted(pairs)),
@@ -131,7 +133,9 @@ async def record_history(arguments: argparse.Namespace) -> None:
     options = ClusterOptions(lookahead_depth=arguments.depth, marker=MARKER, proxy_all_links=True)
     cluster = LocalCluster(create_topology(arguments), arguments.output, options)
     connector = aiohttp.TCPConnector(limit=0, force_close=True)
-    async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(40)) as http:
+    async with aiohttp.ClientSession(
+        connector=connector, timeout=aiohttp.ClientTimeout(40)
+    ) as http:
         recorder = Recorder(cluster, http)
         injector = FaultInjector(recorder)
         try:

@@ -63,7 +63,9 @@ def check_chain(history: History) -> Violations:
         if ancestor and (expected := hashes_by_step.get(ancestor[0])):
             if base64.b64decode(ancestor[1]).hex() != expected:
                 yield "ancestor", slot
-    order_count = sum(c["arguments"][1] == "rollback" and not c["exit_code"] for c in history["command"])
+    order_count = sum(
+        c["arguments"][1] == "rollback" and not c["exit_code"] for c in history["command"]
+    )
     if sum(row["kind"] == "rollback" for row in history["row"]) > order_count:
         yield "repeated rollback", order_count
     for step, weights_hash in get_published_hashes(history).items():
@@ -149,13 +151,25 @@ def get_distance(first: Entry, second: Entry) -> float:
     return max(abs(a - b) for a, b in zip(first["logprobs"], second["logprobs"], strict=True))
 
 
+def list_exclusions(history: History) -> list[Entry]:
+    return [
+        status
+        for status in history["status"]
+        if "off the route" in (status["trainer_error"] or "") or status["is_storage_slow"]
+    ]
+
+
 def list_turn_gaps(history: History) -> Iterator[tuple[int, str, int]]:
-    """Yield the turns, site and last slot of each wait in which no fault affected the site."""
+    """Yield the turns, site and last slot of each wait that the bound covers.
+
+    It covers no site that a fault affects, or whose status says that it is off the route.
+    """
     proposed_at = {event["slot"]: event["time"] for event in history["log.proposed"]}
     turns = [row for row in history["row"] if row["kind"] in TURN_KINDS]
     recoveries = [wait["time"] for wait in history["wait"]] + [math.inf]
     site_count = len(history["end"][0]["site_ids"])
     indexes: dict[str, int] = {}
+    exclusions = list_exclusions(history)
     for index, row in enumerate(turns):
         site = row["author"]
         previous_index, indexes[site] = indexes.get(site, 0), index
@@ -167,8 +181,14 @@ def list_turn_gaps(history: History) -> Iterator[tuple[int, str, int]]:
             if fault["time"] < end and recoveries[bisect_left(recoveries, fault["time"])] > start
         ]
         affected = {name for fault in faults for name in fault["sites"]}
+        if any(item["site_id"] == site and start < item["time"] < end for item in exclusions):
+            continue
         neighbors = {e["neighbor"] for e in history["log.link_up"] if e["site"] == site}
-        if site not in affected and len(neighbors - affected) > 1 and len(affected) < site_count / 3:
+        if (
+            site not in affected
+            and len(neighbors - affected) > 1
+            and len(affected) < site_count / 3
+        ):
             yield index - previous_index, site, row["slot"]
 
 
@@ -244,6 +264,7 @@ def summarize_history(history: History) -> dict[str, object]:
         "min_distance_between_versions": min(distances, default=None),
         "max_depth": max(status["lookahead_depth"] or 0 for status in history["status"]),
         "max_turn_gap": max(list_turn_gaps(history), default=None),
+        "excluded_sites": len({status["site_id"] for status in list_exclusions(history)}),
         "max_recovery_s": round(max(recoveries, default=0), 1),
         "replacements": len(history["log.committee_replaced"]),
         "rebuilds": len(history["log.weights_rebuilt"]),

@@ -6,6 +6,7 @@ import io
 import json
 import time
 import zipfile
+from itertools import cycle
 from random import Random
 from typing import Any
 
@@ -114,7 +115,8 @@ class Recorder:
     async def run_clients(self, random: Random, requests_per_s: float) -> None:
         """Send requests in an open loop, so that a suspended site does not lower the load."""
         async with asyncio.TaskGroup() as group:
-            while True:
+            for polled_site in cycle(self.cluster.site_ids):
+                group.create_task(self.fetch_status(polled_site))
                 await asyncio.sleep(random.expovariate(requests_per_s))
                 kind = random.choice(READ_KINDS)
                 group.create_task(self.send_read(kind, self.choose_site(random), random))
