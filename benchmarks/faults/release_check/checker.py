@@ -60,9 +60,9 @@ def check_chain(history: History) -> Violations:
         if row["published"][0] < parent["published"][0]:
             yield "P3 publication order", slot
         ancestor = kind == "update" and row["visit"][6]
-        if ancestor and (expected := hashes_by_step.get(ancestor[0])):
-            if base64.b64decode(ancestor[1]).hex() != expected:
-                yield "ancestor", slot
+        expected_hash = ancestor and hashes_by_step.get(ancestor[0])
+        if expected_hash and base64.b64decode(ancestor[1]).hex() != expected_hash:
+            yield "ancestor", slot
     order_count = sum(
         c["arguments"][1] == "rollback" and not c["exit_code"] for c in history["command"]
     )
@@ -142,9 +142,9 @@ def check_reads(history: History) -> Violations:
             if get_distance(first, read) > LOGPROB_TOLERANCE:
                 yield "answer", (first, read)
     for read in history["read"]:
-        if read["status"] not in (None, 200, 429, 503):
-            if (read["kind"], read["status"]) != ("pinned", 404):
-                yield "error status", read
+        is_unstored = (read["kind"], read["status"]) == ("pinned", 404)
+        if read["status"] not in (None, 200, 429, 503) and not is_unstored:
+            yield "error status", read
 
 
 def get_distance(first: Entry, second: Entry) -> float:
