@@ -257,7 +257,7 @@ def summarize_history(history: History) -> dict[str, object]:
         "episodes": len(history["episode"]),
         "faults": dict(Counter(item["kind"] for item in history["fault"] + history["operation"])),
         "records": dict(Counter(row["kind"] for row in history["row"])),
-        "saves": len(history["log.saved"]),
+        "saves": sum(event["slot"] <= len(history["row"]) for event in history["log.saved"]),
         "answers": len(answers),
         "failed_reads": dict(Counter(r["status"] for r in history["read"] if r["status"] != 200)),
         "answered_versions": len({read["step"] for read in answers}),

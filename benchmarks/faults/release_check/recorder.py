@@ -87,7 +87,12 @@ class Recorder:
         elif kind == "pinned":
             step = random.choice(sorted(self.answered_steps)[-4:])
             body["model"] = f"parallax@{step}"
-        read = {"kind": kind, "site": site, "prompt": prompt, "requested_step": step}
+        read: dict[str, Any] = {
+            "kind": kind,
+            "site": site,
+            "prompt": prompt,
+            "requested_step": step,
+        }
         read["sent_at"] = time.time()
         try:
             async with (
