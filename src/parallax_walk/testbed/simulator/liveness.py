@@ -60,6 +60,8 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
 
     progress, step_offset = (start.step, loop.now), start.step_offset
     while (unvisited := list_unvisited()) and not checker.is_exempt:
+        # One round can witness the updates of all `unvisited` during the next interval.
+        unvisited_step = checker.history.witnessed.step
         if len(simulation.manifests) > 1:
             simulation.install_newest_manifest()
         loop.run_for(0.2)
@@ -81,7 +83,7 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
                 raise ViolationError(
                     f"liveness: no update in {stall_s:.0f} s after step {step}; {problem}"
                 )
-        if step - settled_step > _get_max_wait_updates(simulation, unvisited, start.slot):
+        if unvisited_step - settled_step > _get_max_wait_updates(simulation, unvisited, start.slot):
             if is_minority:
                 return None
             if set(unvisited) <= set(list_stale_sites(simulation, connected)):
