@@ -84,7 +84,7 @@ class Checker:
             with self._catch_exempt_conflicts():
                 self._check_save(host, fields["slot"], fields["weights_hash"])
         elif event == "weights_unreadable":
-            self._copies.damaged_sites.add(host.site)
+            self._copies.damaged_at[host.site] = self._simulation.loop.now
             names = host.store.blobs.keys() - host.store.unsynced_blob_names
             for state in host.engine.replica.writer.list_states():
                 for entry in state.acceptor.chain.entries:
@@ -329,6 +329,7 @@ class Checker:
         for record_hash, entry in host.engine.replica.state.uncommitted.items():
             if record_hash not in self.proposed:
                 self.proposed[record_hash] = entry.record
+                self._copies.proposed_at[record_hash] = self._simulation.loop.now
                 if entry.record.author == host.site:
                     view = host.engine.context.topology.get_view()
                     waiting = self.eligibility.list_waiting_sites(view, entry)

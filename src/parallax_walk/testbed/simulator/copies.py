@@ -1,5 +1,6 @@
 """Checks by the files on the disks that a save has as many copies as it promises."""
 
+import math
 from collections import defaultdict
 from collections.abc import Sequence, Set
 from functools import lru_cache
@@ -44,8 +45,10 @@ class CopyChecker:
     def __init__(self, history: History, machines: Sequence[Machine]) -> None:
         self._history = history
         self._machines = machines
-        # The sites that have found a file damaged, and have deleted it.
-        self.damaged_sites: set[int] = set()
+        # By site, when it last found a file damaged, and deleted it.
+        self.damaged_at: dict[int, float] = {}
+        # By record hash.
+        self.proposed_at: dict[bytes, float] = {}
         # The newest record that was found to have REQUIRED_COPY_COUNT copies.
         self._protected = history.newest.records[0]
         # The newest record up to which every update was found to have a backup.
@@ -56,7 +59,7 @@ class CopyChecker:
     def check_save(self, site: int, record: Record, member_count: int) -> None:
         """The receiver needs weights that contain the update, or its diff and five such disks."""
         machine = self._machines[site]
-        if site in self.damaged_sites:
+        if site in self.damaged_at:
             return
         self._check_kept_diffs(machine)
         if self._find_newest_copy(machine, record):
@@ -94,7 +97,7 @@ class CopyChecker:
         """A disk that has been damaged or replaced may have had a copy."""
         copies = [
             self._find_newest_copy(machine, record)
-            or (record if machine.damages or machine.site in self.damaged_sites else None)
+            or (record if machine.damages or machine.site in self.damaged_at else None)
             for machine in self._machines
         ]
         newest = sorted(filter(None, copies), key=lambda item: -item.slot)
@@ -131,9 +134,11 @@ class CopyChecker:
             self._backed_up = record
 
     def _has_backup(self, machine: Machine, record: Record) -> bool:
+        """A disk that has been damaged or replaced since `record` existed may have had one."""
+        replaced_at = machine.last_damage.timestamp.time if machine.last_damage else -math.inf
+        damaged_at = max(replaced_at, self.damaged_at.get(machine.site, -math.inf))
         return bool(
-            machine.damages
-            or machine.site in self.damaged_sites
+            damaged_at >= self.proposed_at.get(record.hash, 0.0)
             or record.weights_hash in _list_synced_files(machine.disk)
             or self._find_newest_copy(machine, record)
         )

@@ -76,8 +76,8 @@ class SimulatedLinks:
         # By site: since when no link works in both directions, and when its last outage ended.
         self._silent_since: dict[int, float] = {}
         self.outage_ended_at: dict[int, float] = {}
-        # The ends of the links on which a fault has delayed a frame or its duplicate.
-        self.delayed_sites: set[int] = set()
+        # By site, when a fault last delayed a frame or its duplicate on one of its links.
+        self.delayed_at: dict[int, float] = {}
         self.endpoints = [
             {edge.neighbor: Endpoint(site, edge) for edge in edges}
             for site, edges in enumerate(view.edges)
@@ -161,7 +161,7 @@ class SimulatedLinks:
             if draw() < faults.duplication:
                 delays_s.append(delays_s[0] + draw() * faults.max_delay_s)
             if max(delays_s) > endpoint.delay_s + duration_s:
-                self.delayed_sites.update((endpoint.site, peer.site))
+                self.delayed_at[endpoint.site] = self.delayed_at[peer.site] = self._loop.now
             if draw() < faults.loss:
                 del delays_s[0]
         for delay_s in delays_s:

@@ -18,6 +18,8 @@ MAX_PASS_COUNT, MAX_SLOWDOWN = 3, 8
 MIN_DELAY_S = 0.75 / 2
 # A fault explains passes and late handoffs for this long after it has ended.
 FAULT_MEMORY_S = 30.0
+# A measured rate lasts 120 s, on a clock that can be 30% slow.
+RATE_LIFETIME_S = 175.0
 AGE_WINDOW_SIZE = 100
 
 
@@ -93,7 +95,8 @@ class SlownessChecker:
     def _has_delayed_links(self, site: int) -> bool:
         """Frames that a fault delays arrive like those of a slow link, and are measured as such."""
         rate = self._hosts[site].engine.context.topology.get_measured_rate(site)
-        return rate < math.inf and site in self._simulation.links.delayed_sites
+        delayed_at = self._simulation.links.delayed_at.get(site, -math.inf)
+        return rate < math.inf and self._simulation.loop.now - delayed_at <= RATE_LIFETIME_S
 
     def _was_delayed(self, record: Record, turn_started_at: float) -> bool:
         """Return whether a sequential turn took longer than a tolerable training."""
