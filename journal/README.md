@@ -38,6 +38,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [A log of diffs at the acceptors](diff-log.md)
 - [One checkpoint for each cohort](cohort-checkpoints.md)
 - [CPU time outside the data plane](cost-per-update.md)
+- [The cost of a poll](poll-cost.md)
 - [The token's hop](token-hop.md)
 - [The walk's clock](walk-clock.md)
 - [Failover at the full rate](failover-under-lookahead.md)
@@ -142,4 +143,6 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Witness rounds on 600 real nodes](witness-rounds-at-scale.md)
 - [The data plane on 600 real nodes](data-plane-at-scale.md)
 - [Checking release 0.6.0](release-check.md)
+- [Independent promise check of release 0.6.0](release-promise-check.md)
+- [Checking the parts that changed last in 0.6.0](release-changed-parts.md)
 - [The size of the source](source-size.md)
