@@ -53,17 +53,17 @@ class SimulatedFiles(HistoryFiles):
     @contextlib.contextmanager
     def edit_history(self, writes_unchanged: bool = False) -> Iterator[History]:
         yield (history := self.read_history())
-        self._disk.budget_file = msgspec.msgpack.encode(history)
+        self._disk.budget_file = self._disk.counter.budget_file = msgspec.msgpack.encode(history)
 
 
 class SimulatedBudget(PrivacyBudget):
     def __init__(self, disk: SimulatedDisk) -> None:
         super().__init__(Path("privacy-budget.sqlite"))
-        self.files = SimulatedFiles(disk)
+        self.files, self._disk = SimulatedFiles(disk), disk
 
     def has_runtime_copy(self) -> bool:
-        """The continuity of the disk covers the budget file too."""
-        return True
+        """A real node would merge a newer copy. This one then relies on its reservation."""
+        return self._disk.counter.budget_file == self._disk.budget_file
 
     def check_declaration(
         self, history: History, settings: PrivacySettings, is_restored: bool

@@ -18,6 +18,8 @@ class VolatileCounter:
     """Names the newest synced values. Backups share it, and a reboot sets `values` to None."""
 
     values: dict[str, bytes] | None = None
+    # The copy of the budget file in the runtime directory.
+    budget_file = b""
 
 
 class SimulatedDisk:
