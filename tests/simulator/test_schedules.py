@@ -85,3 +85,21 @@ def test_trace_of_several_schedules_is_refused():
     process = run_simulate_command("--count", "2", "--trace")
     assert process.returncode == 1
     assert "--trace replays one seed" in process.stderr
+
+
+def test_image_that_differs_only_in_its_budget_file_undercounts_nothing():
+    assert run_schedule(draw_schedule(350_044)).violation is None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a full window ends a refused term"
+)
+def test_site_that_is_added_right_after_a_removal_stalls_no_small_consortium():
+    assert run_schedule(draw_schedule(310_596)).violation is None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the status also advises `parallax recover`"
+)
+def test_first_start_that_needs_only_an_absent_acceptor_asks_only_for_that():
+    assert run_schedule(draw_schedule(310_677)).violation is None
