@@ -134,6 +134,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 
 - [Making the model check reach five of seven](model-check.md)
 - [The deterministic simulator](simulator.md)
+- [Random schedules on the engine of 0.6.0](sweeps-of-the-log.md)
 - [Mutation testing of consensus](mutation-testing.md)
 - [Independent promise check](promise-check.md)
 - [Long runs](endurance.md)
