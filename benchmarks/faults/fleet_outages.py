@@ -22,8 +22,10 @@ import psutil
 import uvloop
 from msgspec.structs import replace
 
+from parallax_walk.cli.bench import parse_lookahead_depth
 from parallax_walk.testbed.bench import run_bench
 from parallax_walk.testbed.cluster.events import Event
+from parallax_walk.testbed.cluster.local import ClusterOptions
 from parallax_walk.testbed.faults.injector import FaultInjector
 from parallax_walk.testbed.scenario import Scenario, load_scenario
 
@@ -203,14 +205,19 @@ def main() -> None:
     parser.add_argument("--scenario", type=Path, default=Path("scenarios/fleet-outages.json"))
     parser.add_argument("--time-scale", type=float, default=1.0)
     parser.add_argument("--duration-s", type=float, help="Ends the run at this time.")
+    parser.add_argument("--lookahead-depth", help="As for `parallax bench`, with the same default.")
     parser.add_argument("--summarize", action="store_true")
     arguments = parser.parse_args()
     scenario = scale_scenario(load_scenario(arguments.scenario), arguments.time_scale)
     scenario = replace(scenario, duration_s=arguments.duration_s or scenario.duration_s)
+    depth = parse_lookahead_depth(arguments.lookahead_depth, scenario.private)
+    options = ClusterOptions(lookahead_depth=depth)
     try:
         if not arguments.summarize:
             uvloop.run(
-                run_bench(scenario, arguments.output_directory, injector_type=ObservingInjector)
+                run_bench(
+                    scenario, arguments.output_directory, options, injector_type=ObservingInjector
+                )
             )
     finally:
         for line in summarize_run(scenario, arguments.output_directory):
