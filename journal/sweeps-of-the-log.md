@@ -1,7 +1,7 @@
 # Random schedules on the engine of 0.6.0
 
 The goal was 40,000 schedules on the final engine. At about 6.5 CPU-seconds each they take 72 CPU-hours, and the one machine was shared with runs of 600 nodes.
-[verification.md](../docs/verification.md#results) has the counts that were reached. Each failure was replayed and explained.
+[verification.md](../docs/verification.md#results) has the counts that were reached. About 1,500 more ran while the engine changed, and 116 with a new run in every schedule. Each failure was replayed and explained.
 
 ## Faults of the engine
 
@@ -25,3 +25,13 @@ The goal was 40,000 schedules on the final engine. At about 6.5 CPU-seconds each
 | 200134, 300404 | The new check of backups did not count an acceptor that had just left, and counted a removed site | Both are corrected |
 
 One test that failed after a change of the engine had always been lucky in its seed. See [gray-links.md](gray-links.md).
+
+## Earlier in the release
+
+[Their failures](checking-the-witness-rule.md#the-sweeps) are explained with the witness rule.
+
+| Commit | First seed | Schedules | Failed | Exempt |
+|---|---|---|---|---|
+| `34846408` | 100,000 | 3,750 | 7 | 6 |
+| `cc587eb8` | 110,000 | 2,000 | 5 | 4 |
+| `0835348c` | 140,000 | 1,250 | 0 | 3 |
