@@ -63,10 +63,12 @@ In the second run one site had a visit of 7 s on the shared cores just before th
 ## Installation and defaults
 
 The demo passed once each from a fresh clone with `make demo`, from a wheel (`81b8f653`) and from a `git+file` URL (`4e56f0e5`), each in a new environment.
+`make demo` passed again on `392e7b6a`, in that clone.
 
 Three sites with 9,000 to 13,000 ontology definitions each were enrolled with the operator guide's commands, with pythia-14m and default settings (`4251fbb8`, one run, two cores in all).
 They published step 16 after 5 minutes and step 41 after 8, and answered a query. Stock PEFT measured 4.42, 3.98 and 3.81 on unseen texts for the base model and those versions.
 `init` had promised these three sites that 29 would train at once, and now qualifies that.
+On `392e7b6a`, while 600 other nodes shared those cores, step 5 was published after 7 minutes, with a loss of 4.26. Its evaluation took 4 to 5 of them. Only step 0 was queried in that run.
 
 ## Earlier bugs
 
