@@ -195,7 +195,7 @@ confirmation, with a p99 of 2.6 s, while the first token had one of 0.55 s. Why 
 
 That run staged no version, although one was due at 120 s. The walk's clock is the likely cause. Under lookahead a site
 sees no earlier record, so a hop adds only its declared delay and the holder's time, and the waits in queues are lost.
-The first version was staged at 122 s at depth 0, and at 133 s under `auto`. This is not fixed.
+The first version was staged at 122 s at depth 0, and at 133 s under `auto`. It was [fixed later](walk-clock.md).
 
 ### Long visits at depth 320
 
@@ -235,12 +235,102 @@ host, with 32 Intel Xeon cores, beside a few small tests. So it does not compare
 - Of 2,394 reads, 6 were refused with status 503. The median was 0.12 s and the p99 0.54 s.
 - It had no violation and no dropped visit, and 123 `fetch_timed_out` events.
 
+## Release 0.6.0
+
+The method is that of the last section. [The manual](../docs/scale.md) has the main figures of these series, and
+[that of depth 0](../docs/benchmarks.md#600-sites) too. This section has the rest. Except at depth 0, release 0.5.0 ran for a shorter time and
+spread no version. Fixes that landed after `392e7b6a` were not measured.
+
+### Depth 0 again
+
+`d79f1dc8` reached 87.4, 89.1 and 89.7% of the ceiling, so **90% is missed**. Release 0.5.0, in equally long runs, reached 88.2, 88.8 and 90.3%.
+The CPU waits were 181, 350 and 3 s against 435, 289 and 22 s. A limit of 285 s killed the first two runs of 0.5.0 before their report.
+
+- The first 20 s still saved 1.1 updates a second in all runs, against 1.2 to 1.3. Those 3 or 4 updates are about 1.5 points.
+- 15, 0 and 12 of about 1,718 reads were refused, with 138, 76 and 101 fetch timeouts. 0.5.0 had no timeout. A site's request for
+  version 0 could overtake its advertisement, which `dd8456b9` fixed. Later series with 16 MB had at most 8 timeouts and no refusal at the start.
+- The last site stored the version at 167 to 168 s, against 145 to 147 s, and it was not published in time. `c759c1a3` halved the window of the downloads.
+
+### Depth 128
+
+The measured tree is not in the history. It was `4251fbb8` with the changes that landed as `c759c1a3`, `e393bef9`, `c14be1d6`, `9f948f47` and `3951a8e0`,
+and with a version of [poll-scopes.patch](poll-scopes.patch), **which the release lacks**. The changes were not timed separately here.
+
+| | 0.5.0, depth 24, 40 s | Depth 128, 200 s | target |
+|---|---|---|---|
+| CPU wait, s | 236, 13, 3 | 5, 17, 15 | |
+| updates a second | 6.3, 6.5, 6.6 | 19.4, 19.4, 19.5 | 25 |
+| the same, from 20 to 120 s | | 23.7, 23.2, 23.3 | |
+| the same, from 120 to 160 s | | 12.8, 13.0, 13.3 | |
+| bytes per update, MB | 25.4, 23.6, 24.8 | 6.6, 6.6, 6.6 | 7 |
+| core-seconds per update | 4.5, 4.5, 4.4 | 1.47, 1.47, 1.45 | 1 |
+| read median, s | 0.46, 0.42, 0.41 | 0.32, 0.32, 0.32 | |
+| read p99, s | 2.9, 1.5, 2.2 | 2.1, 1.8, 2.3 | 0.5 |
+| reads refused | 3, 0, 0 | 0, 0, 0 | |
+
+Only the target for bytes is met. The walk no longer stops, and the version is staged at 122 to 123 s. The host held 28 to 30 cores, so its roofline is
+29 / 1.47, or 20 updates a second, and 25 need 1.16 core-seconds. Nodes took 0.91, trainers 0.40, inference 0.10 and proxies 0.07.
+The median node took 2.3% of a core, or 14 cores for 600, against 1.1% at depth 0. A version cost about 410 updates.
+
+### The default depth
+
+| | 0.5.0, `auto`, 40 s | `392e7b6a`, 200 s | target |
+|---|---|---|---|
+| CPU wait, s | 18, 4, 4 | 44, 3, 4 | |
+| share of the ceiling, % | 109, 107, 110 | 749, 792, 792 | 1,000 |
+| the same, second half | 130, 127, 132 | 972, 1,030, 1,020 | |
+| bytes per update, MB | 10.2, 10.1, 9.8 | 8.5, 8.2, 8.4 | 12 |
+| core-seconds per update | 6.8, 5.9, 6.2 | 1.71, 1.56, 1.61 | 1.5 |
+| the same, second half | 6.2, 5.1, 5.5 | 1.56, 1.44, 1.53 | |
+| read p99, s | 0.29, 0.34, 0.25 | 1.1, 0.8, 1.1 | |
+
+The share and the CPU time **miss their targets over 200 s**. The limit is the depth, which rises with the step: the third run saved
+3, 9, 10, 13, 15, 17, 13, 12, 21 and 20 updates a second in each 20 s, on 14 to 21 cores before the version. The scenario's full 900 s did not fit the limit of a run.
+Two runs had a membership record without a fault, whose slot took about 1 s.
+
+### Long visits with a version
+
+| | 0.5.0, depth 24, 60 s | `392e7b6a`, depth 320, 190 s | target |
+|---|---|---|---|
+| CPU wait, s | 81, 32, 3 | 24, 83, 40 | |
+| sites computing, second half | 24, 24, 25 | 173, 151, 158 | 200 |
+| updates a second, from 60 to 120 s | | 21.1, 21.8, 19.7 | |
+| from 120 to 140 s | | 13.9, 11.3, 17.3 | |
+| from 140 to 160 s | | 7.6, 1.6, 5.8 | |
+| from 160 to 180 s | | 10.1, 10.9, 6.5 | |
+| an evaluation, median, s | | 15.5, 27.4, 21.0 | |
+| bytes per update, MB | 22.2, 22.3, 21.9 | 6.5, 7.4, 7.1 | |
+| read p99, s | 1.2, 0.58, 0.56 | 3.3, 4.5, 2.4 | |
+
+**200 sites are missed on one host.** The earlier series had 203 to 229, but its version came 40 s or more late and was never published. From 60 to 120 s
+this one has about 220 to 240, derived from its 11 s of work per update. The version then takes 64 to 75 s, with 27 to 31 cores busy.
+It lowers the rate for longer than at depth 128, for a cause that was not isolated. Every run had a membership record without a fault.
+In the second, 17 reads at 14 sites were refused between 139 and 145 s because no quorum confirmed the published step, and one got no response.
+
+### The large adapter at depth 16
+
+A wrong guess: 125 s were allowed for the start and the check, and 120 s for those of 0.5.0. All six runs were killed at those limits, and only the first of `81b8f653`
+had written its report, which has no violation. The other figures are from the events.
+
+| | 0.5.0, 40 s | `81b8f653`, 150 s | target |
+|---|---|---|---|
+| CPU wait, s | 43, 7, 47 | 44, 17, 33 | |
+| sites computing | 9.0, 10.5, 9.8 | 8.0, 8.9, 7.5 | |
+| cores in use | 23, 22, 20 | 17, 15, 17 | |
+| `fetch_timed_out` events | 0, 0, 1 | 75, 32, 82 | |
+| reads answered | | 1,462 of 1,465 | 99.9% |
+| read median and p99, s | | 0.75, 5.7 | |
+| bytes per update, MB | | 93, about 60 of them whole weights | |
+
+There is no gain at this depth, and the host was half idle. The token waited 0.8 to 1.0 s a slot for a result, and every run had membership records without
+a fault, with slots of 5 s. Their cause is unknown. The three refused reads came in the first 7 s, at sites without a version. Most timeouts came
+in the first 26 s, from two or three sources. At most 9 of the 48 evaluations finished.
+
 ## What remains
 
-1. CPU time: 1.4 core-seconds per update cap the AMD host near 20 updates a second. About two thirds of it are the nodes'.
-2. The walk's clock, which delays versions on a saturated host. No run here at a fixed depth above 0 published one.
-3. The wait for a quorum's confirmation of a read at full rate.
-4. The 48 evaluations of a version. With the large adapter they need [more cores than one host has](read-latency.md#the-large-adapter).
+1. CPU time: about 1.5 core-seconds per update cap one host near 20 updates a second. About two thirds of it are the nodes'.
+2. A version's downloads and 48 evaluations, which share those cores with the walk. Reads wait for the same cores.
+3. The first 20 s at depth 0.
+4. Changes of acceptors without a fault, most costly with the large adapter.
 
-Only more machines can show the rate of 2,000 sites, the large adapter at its full depth, and the token's greatest rate.
-The large adapter was not run on 600 nodes at any depth.
+[Separate machines](separate-machines.md#release-060) show 2,000 sites, the large adapter at its full depth, and the token's greatest rate.

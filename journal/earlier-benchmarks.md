@@ -1,0 +1,49 @@
+# Benchmarks at depth 0 before release 0.6.0
+
+These series stood in [the manual](../docs/benchmarks.md), which describes the method. No run had a violation.
+Unless stated, figures are from three runs of commit `3220270` on an otherwise idle virtual machine with 32 AMD EPYC
+vCPUs, and a single figure is their median. Only the first section has witness rounds, and the second precedes the
+[fixes of release 0.5.0](cost-of-the-fixes.md).
+
+## 600 sites with witness rounds
+
+`consortium-private` with the default route and `--duration-s 135`, which is less than one round.
+The two commits ran alternately. Ranges are in parentheses.
+
+| | Release 0.5.0 | `dbf2b84` |
+|---|---|---|
+| **Share of the ceiling** | 88.9% (88.1 to 89.6) | **87.8%** (87.0 to 88.9) |
+| From proposal to `saved`: median, worst | 0.15 s, 1.4 s | 1.1 s, 2.4 s |
+| Bytes on all links per update | 16.0 MB (15.7 to 16.3) | 15.1 MB (13.6 to 16.4) |
+| Reads answered, p99 | all, 0.97 s (0.77 to 1.0) | all, 0.49 s (0.34 to 0.66) |
+| Median node: share of a core | 1.2% (1.1 to 1.3) | 1.4% (1.4 to 1.5) |
+
+Two runs of 0.5.0 waited much longer for the host's CPUs, so the reads show no gain.
+
+## 600 sites
+
+| | `consortium-private`, `skewed` | `consortium-tiny` |
+|---|---|---|
+| Adapter, visit, privacy | 16 MB, 500 ms, on | 0.5 MB, 40 ms, off |
+| `--duration-s`, versions published | 430, 3 | 52, 0 |
+| **Share of the ceiling, first complete round** | **89.9%, 90.4%, 90.3%** | **63.7%, 66.8%, 67.8%** |
+| Saved updates per hour | 5,300 | 49,000 |
+| Overhead per handoff: median, mean | 60, 63 ms | 20, 23 ms |
+| Links per update | 3.2 | 1.6 |
+| Diff, bytes on all links per update | 148 kB, 17.1 MB | 14 kB, 1.4 MB |
+| A version reaches all sites, worst | 27 s | |
+| Reads answered, p99 | all, 217 ms | all, 157 ms |
+| Memory of all processes, cores used | 25 GB, 6.8 | 19 GB, 8.7 |
+| Idle node: share of a core, PSS | 0.7%, 28 MB | 0.9%, 25 MB |
+
+The links alone take 45 ms a handoff under `skewed`. That route changes region most often in its first
+round, so later rounds have shorter handoffs ([walk.md](../docs/walk.md#measured-routes)). The virtual machine
+waited most for its host's CPUs during the first run.
+
+Two cases were last measured at commit `bf4e664`, which lacks the staggered download of versions. Each is
+one complete round with `parallax multihost`, on three machines with 8 cores each.
+
+| | Share of the ceiling | Overhead: median, mean | Held-out loss: start, end |
+|---|---|---|---|
+| `consortium-private`, default route | 90.2% | 41, 51 ms | 6.55, 6.55 |
+| `consortium`: no privacy, 457 kB diffs | 84.3% | 74, 103 ms | 6.55, 1.47 |
