@@ -24,6 +24,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 ## The walk and its speed
 
 - [The baseline](baseline.md)
+- [Benchmarks at depth 0 before release 0.6.0](earlier-benchmarks.md)
 - [What is on the critical path of a handoff](critical-path.md)
 - [How the sweep orders a round](sweep-route.md)
 - [How often the sweep leaves a group of sites](region-mixing.md)
