@@ -47,3 +47,25 @@ one complete round with `parallax multihost`, on three machines with 8 cores eac
 |---|---|---|---|
 | `consortium-private`, default route | 90.2% | 41, 51 ms | 6.55, 6.55 |
 | `consortium`: no privacy, 457 kB diffs | 84.3% | 74, 103 ms | 6.55, 1.47 |
+
+## 600 sites with 15 faults, at depth 0
+
+`consortium-private-faults` with `skewed`, commit `746e729`: one run of 900 s and two complete rounds, on
+another machine of the same type, at 40% host CPU.
+
+| | |
+|---|---|
+| **Share of the ceiling, complete rounds** | **88.2%** |
+| Overhead per handoff: median, mean | 54, 73 ms |
+| Regenerations | 13 |
+| Stall after one kill: median, worst of 8 | 0.7 s, 2.3 s |
+| Longest stall after any other fault | 3.4 s |
+| Longest wait of a site: updates, hops | 1,195, 3,564 |
+| A version reaches all sites, worst | 32 s |
+| Reads answered: stock, with `min_step` | 99.1%, all |
+| Read latency, p99 | 293 ms |
+
+During a partition, a cut-off region refuses reads without `min_step`.
+
+With the fixes of 0.5.0, at commit `4f67af7`, one such run on an otherwise idle machine with 32 cores reached **88.6%** of the ceiling
+without a violation. The median and mean overhead were 55 and 72 ms. It answered 98.8% of the reads, with a p99 of 399 ms.

@@ -44,6 +44,25 @@ The host is at 90 to 100% for 40 s after the reboot. Polling the engine took 26 
 parts of it repeat at every site after each change of the view, and were left unchanged: the poll of evaluations,
 which ranks all members (5 to 6%), and the test of whether a replacement is needed (4 to 7%).
 
+## Outages under the default depth
+
+Until `40e23c2b` the benchmark ran at depth 0 whatever the default was, so a fleet's reboot under `auto` was first seen on the final engine.
+[The manual](../docs/benchmarks.md#600-sites-with-outages) has both runs. **The first save came 42 s after 60% of the members ran again, and the target is 30 s.**
+
+| Seconds after 60% ran | |
+|---|---|
+| 7 | The last node has started |
+| 10 | The committee is replaced, as at depth 0 |
+| 14 to 25 | 34 fetches time out, and 96 links are declared silent. The host is 97% busy |
+| 11 to 38 | Ten membership records replace acceptors that have no fault |
+| 15 | The first early visit begins |
+| 30 | The first trainer starts to compute |
+| 39, 42 | The first update is proposed, and saved |
+
+So the witness rule is not the delay. All 570 sites rejoin and evaluate a version on the same 32 cores, and the acceptors' late replies count as slowness.
+That each change of acceptors then delays the checkpoints is likely, and was not shown. On 24 machines, a power loss of all stalled saves for
+[39 and 56 s](separate-machines.md), the outage and the restart included. Nothing was changed, because the engine was already final.
+
 ## Cost without faults
 
     parallax bench scenarios/consortium-private.json --duration-s 135 --output results
