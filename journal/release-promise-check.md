@@ -47,7 +47,7 @@ Not checked here:
 
 Every site is a real node process with privacy on, the tiny model, a 50 kB adapter, and about five links of 100 Mb/s and 2 or 30 ms.
 "Defaults" means the depth `auto` and the testbed's private settings, which have a batch of one note. Versions are staged every 4 s instead of 120 s,
-or every 15 to 60 s in runs with `lose_log`. Runs with pinned texts publish more of them.
+or every 10 to 60 s in runs with `lose_log`. Runs with pinned texts publish more of them.
 
 Clients send 10 requests a second (20 with 200 sites) in an open loop, half of them to sites that a fault affects. An episode overlaps one to three
 of these faults, aimed at the token's sites, the acceptors and the learner, or a quarter of all sites:
@@ -67,7 +67,7 @@ No bug was planted in the product, so this does not show that the faults would p
 
 ## Runs
 
-All figures are measured, on 4 cores (16 with 200 sites) of a 32 vCPU machine whose load average was 70 to 570. "Depth" gives the setting and the highest
+All figures are measured, on 4 cores (16 with 200 sites) of a 32 vCPU machine whose load average was 60 to 570. "Depth" gives the setting and the highest
 depth in effect, which is below the number of members. Failed reads include those sent to stopped sites. 392e7b6a is the engine of the release.
 
 | Engine | Seed | Sites | Depth | Options | Faults | Saves | Answers | Failed reads | Versions | Longest wait / bound | Longest recovery | Violations |
@@ -77,6 +77,7 @@ depth in effect, which is below the number of members. Failed reads include thos
 | 392e7b6a | 13 | 24 | `auto`, 23 | | 20 | 693 | 2,294 | 444 | 11 | **66** / 47 | 40 s | P5, finding 1 |
 | 392e7b6a | 13 | 24 | `auto`, 23 | | 46 | 2,357 | 2,986 | 843 | 27 | 41 / 47 | 13 s | none |
 | 392e7b6a | 15 | 24 | `auto`, 23 | pinned, operator | 25 | 2,031 | 2,678 | 405 | 69 | 39 / 47 | 8 s | none |
+| 392e7b6a | 17 | 200 | 400, 199 | pinned, `lose_log`, fixed episodes | 7 | 1,193 | 2,882 | 607 | 4 | 277 / 399 | 19 s | none |
 | ce6b060f | 8 | 32 | 400, 31 | `lose_log` 3 times | 15 | 1,163 | 1,504 | 353 | 3 | 42 / 63 | 18 s | none |
 | ce6b060f | 9 | 12 | `auto`, 11 | pinned, 1 MB | 18 | 521 | 1,352 | 396 | 42 | 17 / 28 | 13 s | none |
 | 4e56f0e5 | 5 | 200 | 400, 199 | pinned | 9 | 2,603 | 3,020 | 536 | 25 | 200 / 399 | 11 s | none |
@@ -85,11 +86,14 @@ depth in effect, which is below the number of members. Failed reads include thos
 | bf603a44 | 3 | 24 | `auto`, 23 | pinned, operator | 39 | 2,082 | 2,864 | 574 | 67 | 43 / 47 | 10 s | finding 2 |
 | bf603a44 | 4 | 18 | 0 | pinned, operator | 47 | 697 | 2,876 | 601 | 62 | 34 / 35 | 10 s | none |
 
+To fit four minutes, seed 17 was enrolled beforehand, and a one-off script fixed its episodes: a kill with a pause; `lose_log`, after which the weights were
+rebuilt; a partition of 66 sites with three disk images; and a blackout with three file copies.
+
 Two trials of one minute (seeds 1 and 2) had no violation either.
 
 ### Incomplete runs
 
-Four runs of 200 sites at a depth of 400 on 392e7b6a reached the end of their time on the shared cores before their checks. Three lost their clients' history.
+Before seed 17, four runs of 200 sites at a depth of 400 on 392e7b6a reached the end of their time on the shared cores before their checks. Three lost their clients' history.
 What the logs and disks allowed was checked afterwards:
 
 | Seed | Cause | Checked afterwards | Result |
