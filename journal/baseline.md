@@ -30,6 +30,28 @@ host CPU. Runs were shortened to fit. Every run is listed, and none had a violat
 Throughput has not improved on the baseline. It is level on `consortium` and 1.5 points lower on
 `consortium-tiny`, the price of the shorter regional runs that stop forgetting.
 
+## Baseline against release 0.6.0
+
+    parallax bench scenarios/consortium.json --duration-s 45 --output results    # 0.6.0: --lookahead-depth 0
+
+The baseline lacks the private scenarios, so this is the 600-site one without privacy. The commits alternated on the same type of machine.
+The runs are short, so the start of the walk weighs heavily, and they publish no version. All reads were answered, and no run had a violation.
+
+| | `a6e2104` | `392e7b6a`, depth 0 |
+|---|---|---|
+| Wait for the host's CPUs, s | 1, 1, 0 | 11, 19, 36 |
+| Share of the ceiling, % | 83.3, 82.2, 83.3 | 75.6, 81.1, 81.1 |
+| Mean overhead per handoff, ms | 113, 119, 102 | 131, 117, 114 |
+| Median overhead, as reported, ms | 77, 81, 64 | 501, 465, 524 |
+| Links per update | 1.3, 1.1, 1.1 | 2.2, 2.2, 2.2 |
+| Bytes per update, MB | 20.0, 21.8, 20.2 | 15.6, 16.3, 16.2 |
+| Read p99, s | 0.20, 0.20, 0.20 | 0.62, 0.64, 0.64 |
+| Cores in use | 5.0, 5.3, 5.3 | 8.9, 9.0, 9.1 |
+| Memory, GB | 24, 24, 24 | 25, 26, 27 |
+
+At depth 0 the release is slower than the baseline, and takes more CPU time and fewer bytes. Its gain in rate comes from lookahead alone.
+Its reported median overhead is four times its mean, which was not examined. The share of the ceiling agrees with the mean.
+
 ## The baseline's fault scenarios
 
 One full run each, on a shared machine.
