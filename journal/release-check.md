@@ -85,3 +85,8 @@ On `392e7b6a`, while 600 other nodes shared those cores, step 5 was published af
 | One allows 8 s between saves while a site is suspended again and again, and saw 16 s | **Unexplained**, since that run kept no logs. Three more runs saw 0.4, 0.6 and 5.6 s. The last gap ended 0.4 s after a link to that site timed out |
 
 An earlier run found 22 of 23 sites ready after all had rebooted. Its cause was not recorded, and two later runs had all 23.
+
+## Not repeated on the final engine
+
+`consortium-private-faults` ran on 600 nodes at `d79f1dc8`, and the installations from a wheel and a URL at the commits above.
+The final engine had the 600-node outages, [real power losses](separate-machines.md) and the [promise check](release-promise-check.md).
