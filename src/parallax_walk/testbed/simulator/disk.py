@@ -22,6 +22,12 @@ class VolatileCounter:
     budget_file = b""
 
 
+class CorruptedBlob(bytes):
+    """The content of a file after a bit has flipped."""
+
+    original: bytes
+
+
 class SimulatedDisk:
     """The host calls `sync` between running an I/O function and reporting its result."""
 
@@ -92,7 +98,17 @@ class SimulatedDisk:
             if blob and random.random() < 0.5:
                 damaged = bytearray(blob)
                 damaged[random.randrange(len(blob))] ^= 1 << random.randrange(8)
-                self.blobs[name] = bytes(damaged)
+                self.blobs[name] = corrupted = CorruptedBlob(damaged)
+                corrupted.original = getattr(blob, "original", blob)
+
+    def revert_corruption(self) -> None:
+        self.blobs = {name: getattr(blob, "original", blob) for name, blob in self.blobs.items()}
+
+    def get_synced_blobs(self) -> dict[str, bytes]:
+        blobs = dict(self.blobs)
+        for name in self.unsynced_blob_names:
+            blobs.pop(name, None)
+        return blobs
 
     def create_backup(self) -> "SimulatedDisk":
         backup = copy.copy(self)
@@ -166,7 +182,7 @@ class SimulatedDisk:
     def read_blob(self, name: str) -> bytes:
         if name not in self.blobs:
             raise MissingBlobError(f"blob {name} does not exist")
-        return self.blobs[name]
+        return bytes(self.blobs[name])
 
     def delete_blobs(self, names: Sequence[str]) -> None:
         for name in names:
@@ -174,6 +190,12 @@ class SimulatedDisk:
 
     def list_blobs(self) -> list[str]:
         return list(self.blobs)
+
+    def count_unlisted_files(self) -> int:
+        return 0
+
+    def reread_unlisted_files(self, deletes_damaged: bool) -> list[str]:
+        return []
 
     def _check_space(self) -> None:
         if self.is_full:
