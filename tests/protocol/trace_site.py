@@ -93,6 +93,9 @@ class Site:
     def list_detached_diffs(self):
         return {}
 
+    def count_unreadable_files(self):
+        return 0
+
     def list_available_weights(self, recent_hashes):
         return sorted(self.disk.weights_hashes | self.cached_hashes.intersection(recent_hashes))
 

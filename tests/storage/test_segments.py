@@ -65,3 +65,53 @@ def test_segment_with_a_damaged_index_is_kept_and_lists_nothing(tmp_path, size):
     with closing(StateDirectory(tmp_path)) as store:
         assert read_blobs(store) == {"single": b"4"}
     assert path.exists()
+
+
+def open_with_unreadable_segment(path):
+    """Return the store, and a function that makes the segment of BLOBS readable."""
+    with closing(StateDirectory(path)) as store:
+        store.write_blobs(BLOBS)
+    (segment_path,) = list_files(path)
+    segment_path.rename(path / "moved")
+    segment_path.mkdir()
+
+    def repair_segment():
+        segment_path.rmdir()
+        (path / "moved").rename(segment_path)
+
+    return StateDirectory(path), repair_segment
+
+
+def test_unreadable_segment_is_kept_and_read_again(tmp_path):
+    store, repair_segment = open_with_unreadable_segment(tmp_path)
+    with closing(store):
+        assert store.reread_unlisted_files(deletes_damaged=True) == []
+        assert (store.count_unlisted_files(), store.list_blobs()) == (1, [])
+        repair_segment()
+        assert store.reread_unlisted_files(deletes_damaged=True) == list(BLOBS)
+        assert (store.count_unlisted_files(), read_blobs(store)) == (0, BLOBS)
+
+
+@pytest.mark.parametrize("names", [["first"], list(BLOBS)])
+def test_segment_that_is_read_late_replaces_no_newer_blob(tmp_path, names):
+    store, repair_segment = open_with_unreadable_segment(tmp_path)
+    with closing(store):
+        for name in names:
+            store.write_blob(name, b"new")
+        repair_segment()
+        assert store.reread_unlisted_files(False) == [x for x in BLOBS if x not in names]
+        assert read_blobs(store) == BLOBS | dict.fromkeys(names, b"new")
+        store.delete_blobs(list(BLOBS))
+        assert not list_files(tmp_path)
+
+
+def test_damaged_segment_is_deleted_on_request(tmp_path):
+    with closing(StateDirectory(tmp_path)) as store:
+        store.write_blobs(BLOBS)
+    (path,) = list_files(tmp_path)
+    path.write_bytes(bytes(40))
+    with closing(StateDirectory(tmp_path)) as store:
+        assert store.reread_unlisted_files(deletes_damaged=False) == []
+        assert path.exists() and store.count_unlisted_files() == 1
+        assert store.reread_unlisted_files(deletes_damaged=True) == []
+        assert not path.exists() and store.count_unlisted_files() == 0

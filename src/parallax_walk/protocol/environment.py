@@ -74,6 +74,8 @@ class Environment(Protocol):
     def list_detached_diffs(self) -> dict[bytes, bytes]:
         """Return the base of each diff on the disk whose base is not, by the hash of its result."""
 
+    def count_unreadable_files(self) -> int: ...
+
     def list_available_weights(self, recent_hashes: Iterable[bytes]) -> list[bytes]:
         """Return the hashes of the weights on disk, and those of `recent_hashes` in memory."""
 

@@ -22,6 +22,8 @@ class SiteReport(msgspec.Struct, frozen=True, array_like=True):
     promised_configuration: Ballot = INITIAL_BALLOT
     # The diffs on its disk whose bases are not: the hash of each base, by that of the result.
     diff_bases: dict[bytes, bytes] = {}
+    # Weight files that fail to be read. They may hold weights that this report omits.
+    unreadable_file_count: int = 0
 
 
 def classify_acceptors(

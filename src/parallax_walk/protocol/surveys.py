@@ -45,6 +45,7 @@ def receive_request(
         weights_hashes,
         state.promised_configuration,
         environment.list_detached_diffs(),
+        environment.count_unreadable_files(),
     )
     awaits_recovery = state.min_generation > state.anchor.generation
     inventory = environment.get_inventory() if awaits_recovery else Inventory()

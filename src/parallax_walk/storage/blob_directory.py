@@ -7,14 +7,14 @@ with a checksummed index of its blobs, and is deleted with the last of them.
 import logging
 import os
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 
-from parallax_walk.errors import StorageError
+from parallax_walk.errors import CorruptDataError, StorageError
 from parallax_walk.storage.store import MissingBlobError
 
 logger = logging.getLogger(__name__)
@@ -36,11 +36,20 @@ class BlobDirectory:
         # By segment, the offset and size of each blob that has not been deleted.
         self._segments: dict[str, dict[str, tuple[int, int]]] = {}
         self._segment_names: dict[str, str] = {}
+        # The segments without a readable index, oldest first. Their content is unknown.
+        self._unlisted_segments: list[str] = []
         for name in self._list_files():
-            if name.endswith(SEGMENT_SUFFIX):
-                self._load_segment(name)
-            else:
+            if not name.endswith(SEGMENT_SUFFIX):
                 self._drop_from_segment(name)
+                continue
+            try:
+                index = self._read_index(name)
+            except (OSError, CorruptDataError) as error:
+                fields = {"cause": f"cannot read {self._get_path(name)}: {error}"}
+                logger.warning("weights_unreadable", extra={"fields": fields})
+                self._unlisted_segments.append(name)
+            else:
+                self._add_segment(name, index)
 
     def write_blobs(self, blobs: Mapping[str, bytes]) -> None:
         if len(blobs) == 1:
@@ -53,6 +62,7 @@ class BlobDirectory:
         name = checksum.hex() + SEGMENT_SUFFIX
         self._write_file(name, [_PREFIX.pack(len(index), checksum), index, *blobs.values()])
         self._add_segment(name, index)
+        self._unlisted_segments = [item for item in self._unlisted_segments if item != name]
 
     def read_blob(self, name: str) -> bytes:
         segment_name = self._segment_names.get(name)
@@ -88,6 +98,28 @@ class BlobDirectory:
         )
         return list(dict.fromkeys(names))
 
+    def count_unlisted_segments(self) -> int:
+        return len(self._unlisted_segments)
+
+    def reread_segments(self, deletes_damaged: bool) -> list[str]:
+        """Return the blobs of the unlisted segments that can be read now, unless already listed."""
+        known_names, names = set(self.list_blobs()), list[str]()
+        for segment_name in list(self._unlisted_segments):
+            with suppress(OSError):
+                try:
+                    index = self._read_index(segment_name)
+                except FileNotFoundError:
+                    # Every file seems to be missing while its volume is detached.
+                    os.stat(self._path)
+                except CorruptDataError:
+                    if not deletes_damaged:
+                        continue
+                    self._delete_file(segment_name)
+                else:
+                    names += self._add_segment(segment_name, index, {*known_names, *names})
+                self._unlisted_segments.remove(segment_name)
+        return names
+
     def _list_files(self) -> list[str]:
         names = sorted(os.listdir(self._path))
         return sorted(names, key=lambda name: os.lstat(self._get_path(name)).st_mtime_ns)
@@ -114,27 +146,30 @@ class BlobDirectory:
         with suppress(FileNotFoundError):
             os.unlink(self._get_path(name))
 
-    def _load_segment(self, name: str) -> None:
-        """A segment without a readable index stays on the disk, since its content is unknown."""
-        try:
-            with open(self._get_path(name), "rb") as file:
-                size, checksum = _PREFIX.unpack(file.read(_PREFIX.size))
-                index = file.read(min(size, _MAX_INDEX_SIZE))
-            if blake3(index).digest(16) != checksum:
-                raise ValueError("the index does not match its checksum")
-        except (OSError, ValueError, struct.error) as error:
-            fields = {"cause": f"cannot read {self._get_path(name)}: {error}"}
-            logger.warning("weights_unreadable", extra={"fields": fields})
-        else:
-            self._add_segment(name, index)
+    def _read_index(self, segment_name: str) -> bytes:
+        with open(self._get_path(segment_name), "rb") as file:
+            size, checksum = _PREFIX.unpack(file.read(_PREFIX.size).ljust(_PREFIX.size, b"\0"))
+            index = file.read(min(size, _MAX_INDEX_SIZE))
+        if blake3(index).digest(16) != checksum:
+            raise CorruptDataError("the index does not match its checksum")
+        return index
 
-    def _add_segment(self, segment_name: str, index: bytes) -> None:
-        offset, extents = _PREFIX.size + len(index), self._segments.setdefault(segment_name, {})
-        for name, size in _INDEX_DECODER.decode(index).items():
-            if self._segment_names.get(name) != segment_name:
-                self._drop_from_segment(name)
-            self._segment_names[name], extents[name] = segment_name, (offset, size)
+    def _add_segment(
+        self, segment_name: str, index: bytes, skipped_names: Set[str] = frozenset()
+    ) -> list[str]:
+        """Return the blobs that are now read from the segment. Without any, it is deleted."""
+        sizes, offset = _INDEX_DECODER.decode(index), _PREFIX.size + len(index)
+        if sizes.keys() <= skipped_names:
+            self._delete_file(segment_name)
+            return []
+        extents = self._segments.setdefault(segment_name, {})
+        for name, size in sizes.items():
+            if name not in skipped_names:
+                if self._segment_names.get(name) != segment_name:
+                    self._drop_from_segment(name)
+                self._segment_names[name], extents[name] = segment_name, (offset, size)
             offset += size
+        return list(extents)
 
     def _drop_from_segment(self, name: str) -> None:
         if (segment_name := self._segment_names.get(name)) is None:

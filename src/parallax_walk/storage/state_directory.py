@@ -267,6 +267,13 @@ class StateDirectory:
         with self._translate_errors():
             return self._blobs.list_blobs()
 
+    def count_unlisted_files(self) -> int:
+        return self._blobs.count_unlisted_segments()
+
+    def reread_unlisted_files(self, deletes_damaged: bool) -> list[str]:
+        with self._translate_errors():
+            return self._blobs.reread_segments(deletes_damaged)
+
     def _raise_ledger_end(self, slot: int) -> None:
         self._database.execute("UPDATE identity SET ledger_end = max(ledger_end, ?)", (slot,))
 

@@ -62,3 +62,12 @@ class Store(Protocol):
 
     def list_blobs(self) -> list[str]:
         """Return the names of all blobs, in the order in which they were written."""
+
+    def count_unlisted_files(self) -> int:
+        """Return the number of files whose blobs are unknown, because reading the names failed."""
+
+    def reread_unlisted_files(self, deletes_damaged: bool) -> list[str]:
+        """Read those files again, and return the blobs that `list_blobs` has gained.
+
+        With `deletes_damaged`, a file is deleted if its names are readable and damaged.
+        """

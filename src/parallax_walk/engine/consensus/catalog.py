@@ -38,6 +38,7 @@ from parallax_walk.storage.layout import (
     VERSIONS_KEY,
     decode_versions,
     parse_blob_label,
+    parse_blob_name,
 )
 
 # The files that are kept although they are unverified, or not known to be committed.
@@ -66,19 +67,22 @@ class WeightCatalog:
         self._anchor_inputs: object = None
         self._anchor_labels: list[WeightLabel] = []
         # The disk may be a backup, so all of its files stay until the walk has gone beyond them.
-        self._initial_hashes = _sort_by_age(weights.get_file_bases())
-        for label in filter(None, map(parse_blob_label, store.list_blobs())):
-            self._add_file_label(label, state.anchor)
+        self._initial_hashes: list[bytes] = []
+        self.add_initial_files(state, store.list_blobs())
+
+    def add_initial_files(self, state: ReplicaState, names: list[str]) -> None:
+        """Label and pin files that were on the disk when this process started."""
+        anchor, bases = state.anchor, self._weights.get_file_bases()
+        found = {parsed[0] for parsed in map(parse_blob_name, names) if parsed}
+        hashes = [item for item in _sort_by_age(bases) if item in found]
+        self._initial_hashes += hashes
+        for label in filter(None, map(parse_blob_label, names)):
+            self._add_file_label(label, anchor)
         merge_labels(
             self._labels,
             (
-                WeightLabel(
-                    item,
-                    state.anchor.step,
-                    Provenance.UNKNOWN,
-                    step_offset=state.anchor.step_offset,
-                )
-                for item in self._initial_hashes
+                WeightLabel(item, anchor.step, Provenance.UNKNOWN, step_offset=anchor.step_offset)
+                for item in hashes
                 if item not in self._labels
             ),
         )
@@ -161,7 +165,7 @@ class WeightCatalog:
             for item in newest
         )
         if state.has_rejoined and has_progress and not state.is_fenced:
-            self._initial_hashes = []
+            self._initial_hashes, self._weights.files.are_initial_files_obsolete = [], True
         versions = self._select_newest(map(create_label, inventory.versions), state.anchor)
         backups = self._select_backups(inventory.labels, state)
         return [*self._initial_hashes, *newest, *versions, *backups]

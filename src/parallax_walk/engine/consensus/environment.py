@@ -75,5 +75,8 @@ class SiteEnvironment:
     def list_detached_diffs(self) -> dict[bytes, bytes]:
         return self._weights.files.list_detached_diffs()
 
+    def count_unreadable_files(self) -> int:
+        return self._weights.files.count_unreadable_files()
+
     def list_available_weights(self, recent_hashes: Iterable[bytes]) -> list[bytes]:
         return [*self._weights.list_file_hashes(), *filter(self._weights.get, recent_hashes)]

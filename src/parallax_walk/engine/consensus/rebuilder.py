@@ -8,22 +8,23 @@ from itertools import islice, takewhile
 
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.consensus.source_failures import SourceFailures
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.messages import StoredDiffChunk, StoredDiffRequest
 from parallax_walk.engine.weights.assembly import Assembly
 from parallax_walk.engine.weights.cache import CachedWeights, apply_and_verify
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.errors import ParallaxError
+from parallax_walk.errors import CorruptDataError, ParallaxError
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.protocol.inventory import WeightLabel
 from parallax_walk.protocol.reports import SiteReport, find_rebuildable_weights
 
 # The diffs that are requested or buffered at a time.
 WINDOW_LENGTH = 32
-# A site that has not delivered a file is not asked for it during this time.
-FAILURE_TIMEOUT_S = 120.0
 MAX_REQUEST_COUNT = 3
 BASE_DELAY_S = 1.0
+# The wait after a job on this machine has failed, for example for lack of memory.
+LOCAL_RETRY_INTERVAL_S = 1.0
 
 
 @dataclass(slots=True)
@@ -33,6 +34,7 @@ class _Diff:
     request_count: int = 0
     requested_at: float = -math.inf
     assembly: Assembly = field(default_factory=Assembly)
+    failed_sites: list[int] = field(default_factory=list)
 
 
 @dataclass(slots=True)
@@ -46,7 +48,8 @@ class _Job:
     diff_count: int
     progress_at: float
     entry: CachedWeights | None = None
-    is_applying: bool = False
+    # Infinite while a batch is being applied.
+    apply_at: float = -math.inf
     # A sum of diffs did not verify, so this many are applied one at a time.
     suspect_count: int = 0
 
@@ -60,8 +63,9 @@ class Rebuilder:
         self._weights = weights
         self._job: _Job | None = None
         self._result_hashes: list[bytes] = []
-        # By site and hash, when that file failed.
-        self._failure_times: dict[tuple[int, bytes], float] = {}
+        self.failures = SourceFailures(context)
+        # The newest weights of a rebuild that has failed. The next one continues from them.
+        self._partial_result: CachedWeights | None = None
         replica.add_witness_listener(lambda records: self._cancel_rebuild())
         context.network.subscribe(StoredDiffRequest, self._receive_request)
         context.network.subscribe(StoredDiffChunk, self._receive_chunk)
@@ -80,16 +84,14 @@ class Rebuilder:
     def list_pinned_hashes(self) -> list[bytes]:
         return self._result_hashes
 
-    def list_failed_sites(self) -> set[int]:
-        return {site for site, _ in self._list_failures()}
-
     def describe_progress(self) -> str:
         count, remaining = (self._job.diff_count, len(self._job.diffs)) if self._job else (0, 0)
         return f"{count - remaining} of {count} diffs are applied"
 
     def find_rebuildable_weights(self, reports: Mapping[int, SiteReport]) -> dict[bytes, bytes]:
         genesis_hash = self._context.manifest.genesis.weights_hash
-        return find_rebuildable_weights(reports, genesis_hash, self._list_failures())
+        reports, failures = self._select_reachable(reports), self.failures.list_failed_files()
+        return find_rebuildable_weights(reports, genesis_hash, failures)
 
     def start_rebuild(
         self,
@@ -103,19 +105,21 @@ class Rebuilder:
         ):
             return True
         bases, hashes = self.find_rebuildable_weights(reports), [weights_hash]
-        while hashes[-1] in bases:
-            hashes.append(bases[hashes[-1]])
-        base_hash, failures = hashes.pop(), self._list_failures()
-        if not hashes:
+        if weights_hash not in bases:
             return False
+        reports, entry = self._select_reachable(reports), self._partial_result
+        while hashes[-1] in bases and not (entry and entry.weights_hash == hashes[-1]):
+            hashes.append(bases[hashes[-1]])
+        base_hash, failures = hashes.pop(), self.failures.list_failed_files()
         diffs = {item: _Diff([]) for item in reversed(hashes)}
         for site, report in sorted(reports.items()):
             for item, base in report.diff_bases.items():
                 if item in diffs and base == bases[item] and (site, item) not in failures:
                     diffs[item].sites.append(site)
         sites = [site for site, report in reports.items() if base_hash in report.weights_hashes]
-        now = self._context.get_time()
-        self._job = _Job(weights_hash, label, base_hash, sites, diffs, len(diffs), now)
+        entry = entry if entry and entry.weights_hash == base_hash else None
+        now, self._partial_result = self._context.get_time(), None
+        self._job = _Job(weights_hash, label, base_hash, sites, diffs, len(diffs), now, entry)
         self._result_hashes = [*self._result_hashes[-1:], weights_hash]
         self._context.log_event(events.RebuildStarted(len(diffs)))
         self._context.request_poll()
@@ -138,12 +142,13 @@ class Rebuilder:
             self._weights.files.save(job.entry, as_snapshot=True)
 
     def _cancel_rebuild(self) -> None:
-        self._job, self._result_hashes = None, []
+        self._job, self._result_hashes, self._partial_result = None, [], None
+        self.failures.clear_failures()
 
-    def _list_failures(self) -> set[tuple[int, bytes]]:
-        min_time, times = self._context.get_time() - FAILURE_TIMEOUT_S, self._failure_times
-        self._failure_times = {key: time for key, time in times.items() if time > min_time}
-        return set(self._failure_times)
+    def _select_reachable(self, reports: Mapping[int, SiteReport]) -> dict[int, SiteReport]:
+        """A report outlasts its site, and a rebuild that needed that site would fail at once."""
+        reachable = self._context.topology.get_view().reachable
+        return {site: report for site, report in reports.items() if site in reachable}
 
     def _require_base(self, job: _Job) -> None:
         weights, now = self._weights, self._context.get_time()
@@ -158,13 +163,14 @@ class Rebuilder:
             and now - job.progress_at > 2 * weights.get_stall_timeout_s()
             and not weights.is_transferring("rebuild")
         ):
-            self._failure_times |= {(site, job.base_hash): now for site in job.base_sites}
+            for site in job.base_sites:
+                self.failures.record_failure(site, job.base_hash)
             self._job = None
 
     def _request_diffs(self, job: _Job) -> None:
         context, now = self._context, self._context.get_time()
         for weights_hash, diff in islice(job.diffs.items(), WINDOW_LENGTH):
-            if diff.assembly.is_complete or not diff.sites:
+            if diff.assembly.is_complete or job is not self._job:
                 continue
             site, idle_s = diff.sites[0], now - max(diff.requested_at, job.progress_at)
             if site not in context.topology.get_view().reachable:
@@ -179,25 +185,32 @@ class Rebuilder:
 
     def _reject_diff(self, job: _Job, weights_hash: bytes) -> None:
         """Turn to the next site that has the diff. Without one, the rebuild has failed."""
-        site, *others = job.diffs[weights_hash].sites
-        self._failure_times[site, weights_hash] = self._context.get_time()
-        job.diffs[weights_hash] = _Diff(others)
-        if not others and job is self._job:
-            self._job = None
+        diff = job.diffs[weights_hash]
+        if job is not self._job:
+            return
+        job.diffs[weights_hash] = _Diff(
+            diff.sites[1:], failed_sites=[*diff.failed_sites, diff.sites[0]]
+        )
+        if len(diff.sites) == 1:
+            self._job, self._partial_result = None, job.entry
+            for site in job.diffs[weights_hash].failed_sites:
+                self.failures.record_failure(site, weights_hash)
         self._context.request_poll()
 
     def _apply_diffs(self, job: _Job, base: CachedWeights) -> None:
         window = islice(job.diffs, 1 if job.suspect_count else WINDOW_LENGTH)
         hashes = list(takewhile(lambda item: job.diffs[item].assembly.is_complete, window))
-        if job.is_applying or not hashes:
+        if not hashes or self._context.get_time() < job.apply_at:
             return
 
         def finish_batch(result: CachedWeights | ParallaxError) -> None:
-            job.is_applying = False
+            job.apply_at = -math.inf
             if not isinstance(result, ParallaxError):
                 job.entry, job.suspect_count = result, max(0, job.suspect_count - 1)
                 for item in hashes:
                     del job.diffs[item]
+            elif not isinstance(result, CorruptDataError):
+                job.apply_at = self._context.get_time() + LOCAL_RETRY_INTERVAL_S
             elif len(hashes) > 1:
                 job.suspect_count = len(hashes)
             else:
@@ -206,7 +219,7 @@ class Rebuilder:
             self._context.request_poll()
 
         blobs = [b"".join(job.diffs[item].assembly.prefix) for item in hashes]
-        job.is_applying = True
+        job.apply_at = math.inf
         self._context.host.run_compute(
             partial(apply_and_verify, blobs, base.weights, hashes[-1]), finish_batch
         )

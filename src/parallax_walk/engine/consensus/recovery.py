@@ -120,6 +120,9 @@ class RecoveryPlanner:
         context.network.subscribe(AncestryReply, self._receive_ancestry)
 
     def plan_recovery(self, callback: PlanCallback) -> None:
+        if not (self._rebuilder.is_busy or self._requests or self._suspended_requests):
+            # Every site that answers is asked for its files, whatever it failed to deliver before.
+            self._rebuilder.failures.clear_failures(is_recovering=True)
         self._open_request(callback, False, self._context.get_time())
 
     def _open_request(self, callback: PlanCallback, has_waited: bool, opened_at: float) -> None:
@@ -138,7 +141,7 @@ class RecoveryPlanner:
                         f"{self._rebuilder.describe_progress()}; run the command again"
                     )
                 )
-            elif not self._rebuilder.is_busy:
+            elif not (self._rebuilder.is_busy or self._rebuilder.failures.is_retry_pending()):
                 self._suspended_requests.remove(request)
                 self._open_request(request.callback, request.has_waited, request.opened_at)
         for request in list(self._requests):
@@ -460,14 +463,30 @@ class RecoveryPlanner:
                 "names them, or they remained when a backup was restored over them. They will be "
                 "deleted, so first copy those state directories if you may need them."
             )
-        unanswered = sorted((view.reachable - reports.keys()) | self._rebuilder.list_failed_sites())
-        if loss is not None and unanswered:
-            summary += (
-                " These reachable sites did not answer, and may have newer weights: "
-                f"{', '.join(map(context.get_site_id, unanswered))}."
-            )
+        if loss is not None:
+            summary += self._describe_unused_sites(reports)
         summary += order_notice
         return RecoveryPlan(entry, loss is not None, summary, newest.anchor.manifest_serial)
+
+    def _describe_unused_sites(self, reports: Mapping[int, SiteReport]) -> str:
+        context = self._context
+        groups = {
+            "These reachable sites did not answer": (
+                context.topology.get_view().reachable - reports.keys()
+            ),
+            "These sites have weight files that they cannot read": {
+                site for site, report in reports.items() if report.unreadable_file_count
+            },
+            "These sites did not deliver the files that they listed": (
+                self._rebuilder.failures.list_failed_sites()
+            ),
+        }
+        return "".join(
+            f" {cause}, and may have newer weights: "
+            f"{', '.join(map(context.get_site_id, sorted(sites)))}."
+            for cause, sites in groups.items()
+            if sites
+        )
 
 
 def _create_choices(

@@ -76,6 +76,9 @@ class Replica:
         self.writer = DurableWriter(context, state)
         self._catalog = WeightCatalog(context, self.writer, weights, state)
         weights.set_label_source(lambda key: self._catalog.get_label(self.state, key))
+        weights.files.on_files_found = lambda names: self._catalog.add_initial_files(
+            self.state, names
+        )
         self.environment = SiteEnvironment(
             context, self.writer, weights, lambda: self._catalog.update_inventory(self.state)
         )

@@ -57,6 +57,10 @@ class WeightFiles:
         self._bases: dict[bytes, bytes | None] = {}
         self._names: dict[bytes, str] = {}
         self.get_label: Callable[[bytes], WeightLabel | None] = lambda weights_hash: None
+        # Gets the names of files that were on the disk at the start, and were listed only later.
+        self.on_files_found: Callable[[list[str]], None] = lambda names: None
+        # Set once the walk has gone beyond the files that were on the disk at the start.
+        self.are_initial_files_obsolete = False
         # Versions written or read back by this process.
         self._verified: set[bytes] = set()
         # The files that fail to be read, each with the time of its first failure.
@@ -83,8 +87,7 @@ class WeightFiles:
         # Further files that the disk had at the start, with their hash and base. One replaces the
         # indexed file of its hash if that is corrupt, so it stays until that is verified.
         self._duplicates: dict[str, tuple[bytes, bytes | None]] = {}
-        self._index_stored_files()
-        self._update_unusable()
+        self._index_stored_files(self._host.disk.store.list_blobs())
 
     def __contains__(self, weights_hash: bytes) -> bool:
         return weights_hash in self._bases and weights_hash not in self._unusable
@@ -134,6 +137,9 @@ class WeightFiles:
         """Return the base of each readable diff whose result this disk cannot rebuild."""
         hashes = self._unusable - self._unreadable_since.keys()
         return {item: base for item, base in self._bases.items() if base and item in hashes}
+
+    def count_unreadable_files(self) -> int:
+        return len(self._unreadable_since) + self._host.disk.store.count_unlisted_files()
 
     def append_diff(
         self, weights_hash: bytes, base_hash: bytes, blob: bytes, is_linked: bool
@@ -281,7 +287,7 @@ class WeightFiles:
         self._delete_garbage()
         if self._write_error and not self._queue and now - self._failed_at > PROBE_INTERVAL_S:
             self._probe_disk()
-        if self._unreadable_since and now >= self._reread_at:
+        if self.count_unreadable_files() and now >= self._reread_at:
             self._reread_files()
 
     def _record_read_failure(self, weights_hash: bytes, name: str, error: ParallaxError) -> None:
@@ -301,28 +307,35 @@ class WeightFiles:
     def _reread_files(self) -> None:
         """Return the unreadable files to use that can be read again, or that are missing."""
         names = {item: self._names[item] for item in self._unreadable_since}
+        store, deletes_damaged = self._host.disk.store, self.are_initial_files_obsolete
 
         def is_unreadable(name: str) -> bool:
             try:
-                self._host.disk.store.read_blob(name)
+                store.read_blob(name)
             except ParallaxError as error:
                 return not isinstance(error, MissingBlobError)
             return False
 
-        def finish_reads(result: list[bytes] | ParallaxError) -> None:
+        def read_files() -> tuple[list[bytes], list[str]]:
+            hashes = [item for item, name in names.items() if not is_unreadable(name)]
+            has_unlisted = store.count_unlisted_files()
+            return hashes, store.reread_unlisted_files(deletes_damaged) if has_unlisted else []
+
+        def finish_reads(result: tuple[list[bytes], list[str]] | ParallaxError) -> None:
             # A bad sector can take seconds to fail, which must not keep the disk from writes.
             now = self._context.get_time()
             self._reread_at = now + min(10 * (now - started_at), UNREADABLE_TIMEOUT_S)
-            if result and not isinstance(result, ParallaxError):
-                for weights_hash in result:
+            if not isinstance(result, ParallaxError) and any(result):
+                hashes, found_names = result
+                for weights_hash in hashes:
                     self._unreadable_since.pop(weights_hash, None)
-                self._update_unusable()
+                self._index_stored_files(found_names)
+                self.on_files_found(found_names)
                 self._context.request_poll()
 
         started_at, self._reread_at = self._context.get_time(), math.inf
-        self._context.disk.run_read(
-            lambda: [item for item, name in names.items() if not is_unreadable(name)], finish_reads
-        )
+        # Unlike `run_read`, this delivers the result of a hung disk too. Names are found only once.
+        self._context.disk.run_io(read_files, finish_reads)
 
     def _probe_disk(self) -> None:
         store, size = self._host.disk.store, self._last_write_size
@@ -490,11 +503,11 @@ class WeightFiles:
             return self._names[weights_hash]
         return get_blob_name(weights_hash, base_hash, label)
 
-    def _index_stored_files(self) -> None:
+    def _index_stored_files(self, names: list[str]) -> None:
         """Backups that share a directory can have several diffs for one hash, not all usable."""
-        names = self._host.disk.store.list_blobs()
         remaining = {name: parsed for name in names if (parsed := parse_blob_name(name))}
-        hashes = [weights_hash for weights_hash, _ in remaining.values()]
+        hashes = [*self._bases, *(weights_hash for weights_hash, _ in remaining.values())]
+        garbage, self._garbage = self._garbage, []
         # Snapshots come first, then the diffs that lead back to one, and then the others.
         children = defaultdict(list)
         for name, (_, base) in remaining.items():
@@ -508,8 +521,9 @@ class WeightFiles:
             level = [name for item in results for name in children.pop(item, ())]
         # In the order of writing.
         self._bases = {item: self._bases[item] for item in hashes}
-        garbage, self._garbage = self._garbage, []
-        self._duplicates = {name: parsed for name in garbage if (parsed := parse_blob_name(name))}
+        duplicates, self._garbage = self._garbage, garbage
+        self._duplicates |= {x: parsed for x in duplicates if (parsed := parse_blob_name(x))}
+        self._update_unusable()
 
     def _add_to_index(self, name: str, weights_hash: bytes, base_hash: bytes | None) -> None:
         """Index one file. Of two files for the same weights, a snapshot is kept."""
