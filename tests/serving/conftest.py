@@ -1,6 +1,7 @@
 import shutil
 
 import pytest
+from playwright.sync_api import expect, sync_playwright
 
 from tests.serving.fakes import FakeBackend, FakeInference, ServerThread
 
@@ -18,6 +19,17 @@ def chromium_path():
     if path is None:
         pytest.skip("the dashboard tests need chromium on PATH")
     return path
+
+
+@pytest.fixture
+def page(chromium_path):
+    expect.set_options(timeout=60_000)
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=chromium_path).new_page()
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+    assert errors == []
 
 
 @pytest.fixture

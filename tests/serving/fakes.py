@@ -8,6 +8,7 @@ import threading
 import time
 from datetime import UTC, datetime
 from itertools import islice
+from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -17,6 +18,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.admin.certificates import create_ca_certificate, create_site_certificate
 from parallax_walk.config.api_config import ApiConfig, ApiKey
+from parallax_walk.config.governance import VersionOrder
 from parallax_walk.config.manifest import Link, Manifest, Site, WalkSettings
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
@@ -49,6 +51,19 @@ def create_weights(step):
     return Weights(values, 0.003)
 
 
+def withdraw_version(backend, step, reason=""):
+    """Give `backend` the manifest that withdraws `step`, which it then no longer stores."""
+    published = max(
+        backend.get_version(), backend.get_newest_record()[0].published, key=attrgetter("step")
+    )
+    record = backend.create_record(backend.newest_slot).replace_fields(published=published)
+    order = VersionOrder(step, backend.weights[step].weights_hash, reason)
+    orders = (*backend.manifest.withdrawn_versions, order)
+    backend.manifest = msgspec.structs.replace(backend.manifest, withdrawn_versions=orders)
+    backend.get_newest_record = lambda: (record, 0.0)
+    backend.weights = {key: value for key, value in backend.weights.items() if key != step}
+
+
 def wait_until(condition):
     deadline = time.monotonic() + 60
     while not condition():
@@ -78,6 +93,7 @@ class FakeBackend:
         self.read_record_count = 0
         self.status_changes = {}
         self.unreachable = set()
+        self.pending_steps = []
 
     def get_manifest(self):
         return self.manifest
@@ -135,6 +151,9 @@ class FakeBackend:
             VersionStatus(step, weights.weights_hash.hex(), 1.5, step == min(self.weights), 0.1)
             for step, weights in sorted(self.weights.items())
         ]
+
+    def list_pending_steps(self):
+        return self.pending_steps
 
     def get_version(self, step=None, renews_lease=True):
         if step and renews_lease:

@@ -5,7 +5,7 @@ import re
 
 import msgspec
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from parallax_walk.protocol.records import Kind
 from parallax_walk.serving import ledger_summary
@@ -20,17 +20,6 @@ LIST_CLIPPED_ELEMENTS = """[...document.querySelectorAll("html, .scroll, .card, 
     .filter((e) => e.scrollWidth > e.clientWidth
         || (e.matches("p") && e.scrollHeight > e.clientHeight))
     .map((e) => e.textContent.slice(0, 80))"""
-
-
-@pytest.fixture
-def page(chromium_path):
-    expect.set_options(timeout=60_000)
-    with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=chromium_path).new_page()
-        errors = []
-        page.on("pageerror", lambda error: errors.append(error))
-        yield page
-    assert errors == []
 
 
 def create_summarizer(backend, retention_slots=500_000):

@@ -4,6 +4,7 @@ from importlib.resources import files
 
 from aiohttp import web
 
+from parallax_walk.engine.versions.governance import list_withdrawn_steps
 from parallax_walk.serving.access import Authenticator
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.connections import get_connection
@@ -56,6 +57,7 @@ class DashboardRoutes:
         return build_json_response(
             {
                 "epsilon": privacy.epsilon if privacy.enabled else None,
+                "genesis_hash": manifest.genesis.hash.hex(),
                 "name": manifest.name,
                 "serial": manifest.serial,
                 "base_model": manifest.model.name,
@@ -79,6 +81,9 @@ class DashboardRoutes:
                 },
                 "role": role,
                 "versions": self._backend.list_versions(),
+                "withdrawn_steps": list_withdrawn_steps(
+                    self._backend.get_manifest(), self._backend.get_newest_record()[0].published
+                ),
                 "unreachable": [site.site_id for site in sites if not site.is_reachable],
                 "untrainable": [site.site_id for site in sites if not site.is_trainable],
             }

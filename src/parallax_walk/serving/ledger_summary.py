@@ -17,7 +17,7 @@ from parallax_walk.engine.versions.review import (
     list_comparable_sources,
 )
 from parallax_walk.protocol.records import Kind, Record
-from parallax_walk.protocol.versions import Review, Version
+from parallax_walk.protocol.versions import FIRST_RUN, Review, RunStart, Version
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.ledger_reader import LedgerReader
 from parallax_walk.serving.wire import MAX_LEDGER_PAGE_SIZE
@@ -34,7 +34,7 @@ REFRESH_INTERVAL_S = 1.0
 MAX_COPY_DELAY_MS = 15_000
 
 
-EventKind = Kind | Literal["manifest", "start"]
+EventKind = Kind | Literal["manifest", "start", "run"]
 
 
 class CurvePoint(msgspec.Struct, frozen=True):
@@ -63,7 +63,10 @@ class LedgerEvent(msgspec.Struct, frozen=True):
 
 
 class Summary(msgspec.Struct, frozen=True):
-    """`last_visits`, by site index, `events` and the missing slots cover the recent slots only."""
+    """`last_visits`, by site index, `events` and the missing slots cover the recent slots only.
+
+    All losses are of `run`, the number of the newest record's run.
+    """
 
     curve: list[CurvePoint]
     # The loss and its standard error, by step.
@@ -75,6 +78,7 @@ class Summary(msgspec.Struct, frozen=True):
     newest_missing_slot: int
     # The offsets of the steps in `curve` and of all retained versions.
     step_offsets: list[int] = []
+    run: int | None = 1
 
 
 class _Row(NamedTuple):
@@ -85,6 +89,8 @@ class _Row(NamedTuple):
     manifest_serial: int
     walk_time_ms: int
     held_out_loss: float | None
+    run: RunStart
+    starts_run: bool
 
 
 class _Sample(NamedTuple):
@@ -105,6 +111,7 @@ class LedgerSummarizer:
         self._summary = Summary([], {}, {}, [], 0, 0)
         self._expiry_time = 0.0
         self._generation = 0
+        self._run = FIRST_RUN
         self._samples: dict[range, _Sample] = {}
         self._rows: dict[int, _Row] = {}
 
@@ -119,6 +126,8 @@ class LedgerSummarizer:
         if status.generation != self._generation:
             # A recovery can replace slots that were already summarized.
             self._generation, self._samples, self._rows = status.generation, {}, {}
+        if (run := self._backend.get_newest_record()[0].run) != self._run:
+            self._run, self._samples = run, {}
         count = max(MIN_RECENT_SLOT_COUNT, RECENT_SLOTS_PER_SITE * status.member_count)
         slots = range(max(1, status.slot + 1 - min(count, self._retention_slots)), status.slot + 1)
         await self._read_recent_rows(slots)
@@ -139,6 +148,7 @@ class LedgerSummarizer:
             missing_slot_count=sum(map(len, gaps)),
             newest_missing_slot=gaps[-1][-1] if gaps else 0,
             step_offsets=self._list_step_offsets(),
+            run=self._backend.get_manifest().get_run_number(run),
         )
 
     def _list_step_offsets(self) -> list[int]:
@@ -178,7 +188,7 @@ class LedgerSummarizer:
         visits: dict[int, LastVisit] = {}
         for slot, row in self._rows.items():
             if row.kind is Kind.UPDATE:
-                loss = row.held_out_loss
+                loss = row.held_out_loss if row.run == self._run else None
                 if loss is None and row.author in visits:
                     loss = visits[row.author].held_out_loss
                 visits[row.author] = LastVisit(slot, row.walk_time_ms, loss)
@@ -195,10 +205,22 @@ class LedgerSummarizer:
                 events.append(LedgerEvent(kind, slot, row.step, site, row.walk_time_ms))
         return events[:MAX_EVENT_COUNT]
 
+    async def _find_first_slot_of_run(self, newest_slot: int) -> int:
+        """Return the oldest stored slot of the current run, or else the one after the newest."""
+        low, high = 0, 0 if self._run == FIRST_RUN else newest_slot
+        while low < high:
+            middle = (low + high) // 2
+            records = await self._reader.read_records(middle, 1)
+            if records and records[0].run != self._run:
+                low = middle + 1
+            else:
+                high = middle
+        records = await self._reader.read_records(low, 1)
+        return records[0].slot if records else newest_slot + 1
+
     async def _sample_curve(self, newest_slot: int) -> None:
         """Sample at a stride that is a power of two, so that points stay valid as it doubles."""
-        oldest_records = await self._reader.read_records(0, 1)
-        oldest_slot = oldest_records[0].slot if oldest_records else newest_slot + 1
+        oldest_slot = await self._find_first_slot_of_run(newest_slot)
         stride = 1 << ((newest_slot - oldest_slot) // MAX_CURVE_POINT_COUNT).bit_length()
         width = min(stride, MAX_RECORDS_PER_POINT)
         first_start = oldest_slot + (1 - oldest_slot) % stride
@@ -207,12 +229,15 @@ class LedgerSummarizer:
         for slots in windows:
             if slots not in self._samples or not self._samples[slots].is_complete:
                 records = await self._reader.read_records(slots.start, len(slots))
-                if records := [record for record in records if record.slot in slots]:
-                    self._samples[slots] = create_sample(records, len(records) == len(slots))
+                records = [record for record in records if record.slot in slots]
+                if run_records := [record for record in records if record.run == self._run]:
+                    self._samples[slots] = create_sample(run_records, len(records) == len(slots))
         self._samples = {slots: self._samples[slots] for slots in windows if slots in self._samples}
 
 
 def classify_event(slot: int, row: _Row, parent: _Row | None) -> EventKind | None:
+    if row.starts_run:
+        return "run"
     if row.kind is not Kind.MEMBERSHIP:
         return None if row.kind in (Kind.UPDATE, Kind.SKIP, Kind.PASS, Kind.YIELD) else row.kind
     if row.next_site is not None and (slot == 1 or (parent and parent.next_site is None)):
@@ -232,6 +257,8 @@ def create_row(record: Record) -> _Row:
         record.manifest_serial,
         record.walk_time_ms,
         loss,
+        record.run,
+        record.kind is Kind.ROLLBACK and record.update_count == 0,
     )
 
 

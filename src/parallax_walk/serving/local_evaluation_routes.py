@@ -11,6 +11,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
+from parallax_walk.engine.versions.governance import is_withdrawn
 from parallax_walk.errors import ParallaxError
 from parallax_walk.evaluation.local_types import LocalEvaluation, LocalRequest, LocalScores
 from parallax_walk.protocol.versions import Version
@@ -27,10 +28,22 @@ class LocalEvaluationRoutes:
         self._backend = backend
         self._reader = reader
         self._evaluation: LocalEvaluation | None = None
+        self._version: Version | None = None
         self._task: asyncio.Task[None] | None = None
 
     async def get_evaluation(self, request: web.Request) -> web.Response:
-        return build_json_response(self._evaluation)
+        """The conclusion must not recommend a version that was withdrawn or replaced meanwhile."""
+        evaluation, version = self._evaluation, self._version
+        if evaluation is None or version is None:
+            return build_json_response(None)
+        manifest = self._backend.get_manifest()
+        if is_withdrawn(manifest, version):
+            conclusion = f"The evaluated version, step {version.step}, has been withdrawn."
+            evaluation = replace(evaluation, state="failed", conclusion=conclusion, scores=None)
+        elif version.run.run_id != self._backend.get_newest_record()[0].run.run_id:
+            note = f"It belongs to the earlier run {manifest.get_run_number(version.run)}."
+            evaluation = replace(evaluation, conclusion=f"{evaluation.conclusion} {note}")
+        return build_json_response(evaluation)
 
     async def start_evaluation(self, request: web.Request) -> web.Response:
         """Replace the last evaluation, even if it is still running."""
@@ -47,6 +60,7 @@ class LocalEvaluationRoutes:
         await request[LOGGED_KEY].write_ahead()
         if self._task is not None:
             self._task.cancel()
+        self._version = version
         self._evaluation = evaluation = LocalEvaluation(
             site_id=self._backend.get_status().site_id,
             step=version.step,

@@ -7,7 +7,7 @@ export const hasApiKey = () => sessionStorage.getItem(KEY_ITEM) !== null;
 export const setApiKey = (apiKey) => sessionStorage.setItem(KEY_ITEM, apiKey);
 
 // `status` and `code` are those of the node's response. A proxy's response has no `code`.
-class ApiError extends Error {
+export class ApiError extends Error {
   constructor({ message, code }, status) {
     super(message);
     Object.assign(this, { code, status });

@@ -49,9 +49,13 @@ function drawAxes(svg, plot, points, stepOffsets) {
 }
 
 // Returns each line's class, name and points.
-function listSeries({ ledger, versions }) {
+function listSeries({ ledger, versions, withdrawn_steps: withdrawnSteps }) {
   const versionLosses = { ...ledger.version_losses };
-  for (const version of versions) versionLosses[version.step] = [version.held_out_loss, version.loss_error];
+  // The losses of different runs are not comparable.
+  for (const version of versions.filter(({ run }) => run === ledger.run)) {
+    versionLosses[version.step] = [version.held_out_loss, version.loss_error];
+  }
+  for (const step of withdrawnSteps) delete versionLosses[step];
   return [
     ["training", "training loss", ledger.curve.map((point) => [point.step, point.loss])],
     ["held-out", "held-out loss", ledger.curve.map((point) => [point.step, point.held_out_loss])],
@@ -78,6 +82,7 @@ export function drawCurve(history) {
   const svg = getElement("curve");
   const plot = { left: 44, right: svg.clientWidth - 26, top: 8, bottom: svg.clientHeight - 22 };
   const series = listSeries(history);
+  setText(getElement("curve-title"), history.ledger.run > 1 ? `Learning curve of run ${history.ledger.run}` : "Learning curve");
   svg.replaceChildren();
   labeledPoints = series.flatMap(({ points }) => points);
   for (const { className, points } of series) document.querySelector(`.legend .${className}`).hidden = points.length === 0;
@@ -102,7 +107,7 @@ export function drawCurve(history) {
     const coordinates = [...points, ...points.slice(-1)].map(({ x, y }) => `${x},${y}`);
     appendShape(svg, "polyline", { class: className, points: coordinates.join(" ") });
   }
-  const best = history.versions.find((version) => version.is_best);
+  const best = history.versions.find((version) => version.is_best && version.run === history.ledger.run);
   if (best?.held_out_loss != null) {
     const [x, y] = [scaleX(best.step), scaleY(best.held_out_loss)];
     const anchor = x > (plot.left + plot.right) / 2 ? "end" : "start";

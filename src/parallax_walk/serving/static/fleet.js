@@ -3,9 +3,12 @@
 import { describeError, fetchJson } from "./api.js";
 import { fillTable, formatDuration, getElement, setText } from "./dom.js";
 
+// Names the time of the rows, which stay while a later request runs or after it fails.
+let rowsNotice = "";
+
 getElement("ask-fleet").addEventListener("click", async () => {
   const state = getElement("fleet-state");
-  setText(state, "Asking the sites…");
+  setText(state, `Asking the sites…${rowsNotice}`);
   try {
     const sites = await fetchJson("admin/fleet");
     fillTable("fleet", sites.map((site) => [
@@ -18,8 +21,10 @@ getElement("ask-fleet").addEventListener("click", async () => {
     ]));
     getElement("fleet").closest(".scroll").hidden = false;
     const problemCount = sites.filter((site) => Object.keys(site.problems).length).length;
-    setText(state, `Sites with problems at ${new Date().toLocaleTimeString()}: ${problemCount} of ${sites.length}.`);
+    const time = new Date().toLocaleString();
+    rowsNotice = ` The table is from ${time}.`;
+    setText(state, `Sites with problems at ${time}: ${problemCount} of ${sites.length}.`);
   } catch (error) {
-    setText(state, `The sites could not be asked: ${describeError(error)}.`);
+    setText(state, `The sites could not be asked: ${describeError(error)}.${rowsNotice}`);
   }
 });

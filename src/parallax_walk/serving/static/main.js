@@ -6,7 +6,7 @@ import { formatCount, formatDuration, getElement, setText } from "./dom.js";
 import { showEvaluation, startEvaluation } from "./evaluation.js";
 import "./fleet.js";
 import { NetworkMap } from "./map.js";
-import { clearNodeErrors } from "./prompt.js";
+import { clearNodeErrors, setConsortium } from "./prompt.js";
 import { isCutOff, showStatus, showWalkState } from "./status.js";
 import { showSites, showTables, updateSites } from "./tables.js";
 
@@ -35,6 +35,7 @@ async function fetchStatus() {
     const links = topology.links
       .map((link) => link.map((index) => sitesByIndex[index]))
       .filter(([a, b]) => !a.removed && !b.removed);
+    setConsortium(topology.genesis_hash);
     network = { ...topology, sitesByIndex, sites, map: new NetworkMap(sites, links) };
   }
   return status;
@@ -66,7 +67,7 @@ function showPage(hasNewHistory) {
   main.hidden = needsKey || !status;
   if (main.hidden) return showWalkState(needsKey ? "" : failure?.[0] ?? "", needsKey ? [] : [failure?.[1]]);
   main.classList.toggle("stale", failure !== null);
-  showStatus(status, network, history?.versions ?? [], failure);
+  showStatus(status, network, history, failure);
   const health = failure ? 0 : isCutOff(status) ? 1 : status.pause_reason !== null || !status.is_caught_up ? 2 : 3;
   if (health > lastHealth) clearNodeErrors();
   lastHealth = health;
@@ -84,6 +85,18 @@ function showPage(hasNewHistory) {
   }
 }
 
+// The next user may be another one, so a reload discards all that the page holds.
+function askForKey() {
+  if (statusPoll.value || historyPoll.value) {
+    getElement("prompt-form").reset();
+    location.reload();
+    return;
+  }
+  getElement("login").hidden = false;
+  getElement("api-key").focus();
+  setText(getElement("login-error"), hasApiKey() ? "The key is unknown." : "");
+}
+
 async function runPoll(poll) {
   if (!document.hidden && getElement("login").hidden && !poll.isRunning) {
     poll.isRunning = true;
@@ -91,11 +104,7 @@ async function runPoll(poll) {
       Object.assign(poll, { value: await poll.fetchValue(), receivedTime: Date.now(), error: null });
     } catch (error) {
       poll.error = error.status === 401 ? null : error;
-      if (error.status === 401) {
-        getElement("login").hidden = false;
-        getElement("api-key").focus();
-        setText(getElement("login-error"), hasApiKey() ? "The key is unknown." : "");
-      }
+      if (error.status === 401) askForKey();
     }
     poll.isRunning = false;
   }

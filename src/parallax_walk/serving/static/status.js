@@ -81,17 +81,18 @@ export function showWalkState(label, alerts) {
 }
 
 // `failure` is the label and the explanation of a page that is out of date.
-export function showStatus(status, network, versions, failure) {
+export function showStatus(status, network, history, failure) {
   // The manifest names the next run's model before that run starts.
   const run = status.base_model ? `run ${status.run}, on ${status.base_model}` : network.base_model;
   setText(getElement("subtitle"), `${network.name} · ${run} · seen from ${status.site_id}`);
   const [label, ...alerts] = failure ?? describeWalk(status);
   showWalkState(label, [...alerts, ...listAlarms(status)]);
-  const best = versions.find((version) => version.is_best);
+  const best = history?.versions.find((version) => version.is_best);
+  const isWithdrawn = history?.withdrawn_steps.includes(status.published_step);
   const evaluation = status.evaluating_step && `evaluating ${formatCount(status.evaluating_step)}`;
   const figures = {
     "Step": [formatCount(status.step), `epoch ${formatCount(status.epoch)}`],
-    "Published step": [formatCount(status.published_step), evaluation],
+    "Published step": [formatCount(status.published_step), [isWithdrawn && "withdrawn", evaluation].filter(Boolean).join("; ")],
     "Best step": best ? [formatCount(best.step), `loss ${formatLoss(best.held_out_loss)}`] : ["-"],
     "Holder": [status.holder ?? "none", "as of the last commit"],
     "Last commit": [`${isAgeLowerBound(status) ? "≥ " : ""}${formatDuration(status.commit_age_s)} ago`],

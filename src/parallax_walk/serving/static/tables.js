@@ -5,7 +5,7 @@ import { createElement, fillTable, formatCount, formatDuration, formatLoss, getE
 import { isCutOff } from "./status.js";
 
 const WORST_SITE_COUNT = 50;
-const EVENT_NAMES = { regenerate: "token lost at", start: "walk started by", manifest: "new manifest applied by", rollback: "rollback by", recover: "recovery by" };
+const EVENT_NAMES = { regenerate: "token lost at", start: "walk started by", manifest: "new manifest applied by", run: "new run started by", rollback: "rollback by", recover: "recovery by" };
 
 const formatAge = ([seconds, isLowerBound]) => `${isLowerBound ? "≥ " : ""}${formatDuration(seconds)}`;
 
@@ -44,6 +44,7 @@ export function showTables(network, { ledger, ages, versions }, status) {
     .map((site) => [site.id, site.region, formatLoss(site.visit.held_out_loss)]));
   // Each row stays with its version, so that a new version does not change what a focused button downloads.
   const rows = new Map([...getElement("versions").children].map((row) => [Number(row.dataset.step), row]));
+  getElement("versions").closest("table").classList.toggle("one-run", versions.every((version) => version.run === 1));
   for (const version of versions) {
     const row = rows.get(version.step) ?? insertVersionRow(version.step);
     rows.delete(version.step);
@@ -52,7 +53,8 @@ export function showTables(network, { ledger, ages, versions }, status) {
     const loss = version.held_out_loss === null && version.distance != null
       ? `close to ${formatCount(version.compared_step)}`
       : formatLoss(version.held_out_loss) + error + accuracy + (version.is_best ? " (best)" : "");
-    [formatCount(version.step), version.weights_hash.slice(0, 8), loss].forEach((text, index) => setText(row.cells[index], text));
+    row.classList.toggle("earlier-run", version.run !== ledger.run);
+    [formatCount(version.step), version.run ?? "-", version.weights_hash.slice(0, 8), loss].forEach((text, index) => setText(row.cells[index], text));
   }
   for (const row of rows.values()) row.remove();
   getElement("held").closest(".card").hidden = status.held_versions.length === 0;
@@ -68,7 +70,7 @@ function insertVersionRow(step) {
   const table = getElement("versions");
   const row = table.insertRow([...table.rows].filter((other) => Number(other.dataset.step) > step).length);
   row.dataset.step = step;
-  syncChildren(row, "td", ["", "", "", ""]);
+  syncChildren(row, "td", ["", "", "", "", ""]);
   const button = row.lastChild.appendChild(createElement("button", "Download"));
   button.addEventListener("click", async () => {
     if (button.ariaDisabled === "true") return;
