@@ -17,6 +17,11 @@ THREAD_LIMIT_MESSAGE = "cannot start a thread; check TasksMax, ulimit -u and the
 
 def call_with_timeout(function: Callable[[], Result], timeout_s: float) -> Result:
     """Raise TimeoutError after `timeout_s`, and leave `function` running in a daemon thread."""
+    return start_call(function).result(timeout_s)
+
+
+def start_call(function: Callable[[], Result]) -> Future[Result]:
+    """Run `function` in a daemon thread, so that a call that hangs does not delay the exit."""
     future: Future[Result] = Future()
 
     def run_function() -> None:
@@ -26,7 +31,7 @@ def call_with_timeout(function: Callable[[], Result], timeout_s: float) -> Resul
             future.set_exception(error)
 
     threading.Thread(target=run_function, daemon=True).start()
-    return future.result(timeout_s)
+    return future
 
 
 class RetryingExecutor(ThreadPoolExecutor):

@@ -29,6 +29,8 @@ class VllmHandler(BaseHTTPRequestHandler):
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         name, adapters = body["lora_name"], self.server.adapters
         if self.path == "/v1/unload_lora_adapter":
+            if name in self.server.stuck_names:
+                return self.send_body(500, json.dumps({"error": {"message": "cannot unload"}}))
             del adapters[name]
         elif name in adapters or self.server.refuses_loads:
             return self.send_body(400, json.dumps({"error": {"message": "cannot load"}}))
@@ -50,7 +52,7 @@ class VllmHandler(BaseHTTPRequestHandler):
 @pytest.fixture
 def vllm():
     with ThreadingHTTPServer(("127.0.0.1", 0), VllmHandler) as server:
-        server.adapters, server.refuses_loads = {}, False
+        server.adapters, server.refuses_loads, server.stuck_names = {}, False, set()
         server.url = f"http://127.0.0.1:{server.server_port}/v1"
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         yield server

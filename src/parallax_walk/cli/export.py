@@ -4,6 +4,7 @@ import json
 import os
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path, PurePath
 from typing import TYPE_CHECKING, Annotated
 
@@ -70,7 +71,10 @@ def export_version(
 
             path = PurePath(vllm_directory or output_directory.absolute())
             vllm = VllmServer(vllm_url, os.getenv("VLLM_API_KEY"), path) if vllm_url else None
-            with open_follower(client, output_directory, kept_count, add_files, vllm) as follower:
+            report = partial(_print_withdrawal, as_json=as_json)
+            with open_follower(
+                client, output_directory, kept_count, add_files, vllm, report
+            ) as follower:
                 for index, step in enumerate(_follow_versions(follower)):
                     directory = output_directory / format_adapter_name(step)
                     if index == 0:
@@ -99,6 +103,12 @@ def _create_gguf_converter(base_path: Path) -> Callable[[Path], None]:
     return GgufConverter(base_path).add_gguf_file
 
 
+def _print_withdrawal(step: int, as_json: bool) -> None:
+    """An engine that is restarted for each line of the output must unload this version too."""
+    fields = {"directory": None, "step": step, "withdrawn": True}
+    options.print_text(json.dumps(fields) if as_json else f"withdrawn: step {step}")
+
+
 def _follow_versions(follower: "Follower") -> Iterator[int]:
     """Outlast outages of the sites, the disk and vLLM. Only a wrong setting or key ends it."""
     from parallax_walk.serving.transport import SiteError
@@ -106,20 +116,24 @@ def _follow_versions(follower: "Follower") -> Iterator[int]:
     reported: set[str] = set()
     while True:
         errors: list[Exception] = []
+        fatal_error = None
         try:
             yield from follower.deliver_versions()
         except (ParallaxError, OSError) as error:
             is_forbidden = isinstance(error, SiteError) and error.status in (401, 403, 421)
             if is_forbidden or isinstance(error, ConfigurationError):
-                raise
-            errors.append(error)
+                fatal_error = error
+            else:
+                errors.append(error)
         try:
             follower.apply_retention()
         except (ParallaxError, OSError) as error:
             errors.append(error)
         messages = set(map(str, errors))
         for message in messages - reported:
-            options.print_text(f"warning: {message}; retrying", err=True)
+            options.print_text(f"warning: {message}{'' if fatal_error else '; retrying'}", err=True)
+        if fatal_error:
+            raise fatal_error
         reported = messages
         time.sleep(POLL_INTERVAL_S)
 

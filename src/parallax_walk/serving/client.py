@@ -15,7 +15,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
-from typing import Annotated, Any, Self, TypeVar
+from typing import Annotated, Any, Generic, NamedTuple, Self, TypeVar
 
 import msgspec
 
@@ -25,7 +25,14 @@ from parallax_walk.evaluation.local_types import DEFAULT_NOTE_COUNT, LocalEvalua
 from parallax_walk.protocol.records import Record
 from parallax_walk.serving.durable_files import move_new_directory
 from parallax_walk.serving.step_store import StepStore
-from parallax_walk.serving.transport import SiteError, Transport, decode_json
+from parallax_walk.serving.transport import (
+    CONNECT_TIMEOUT_S,
+    SiteError,
+    SitePoller,
+    Transport,
+    WithdrawnError,
+    decode_json,
+)
 from parallax_walk.serving.wire import (
     DEFAULT_TIMEOUT_S,
     DEFAULT_URL,
@@ -33,8 +40,10 @@ from parallax_walk.serving.wire import (
     MAX_LEDGER_PAGE_SIZE,
     MIN_STEP_HEADER,
     MODEL_NAME,
+    PROVENANCE_FILE_NAME,
     STEP_HEADER,
     LedgerItem,
+    VersionsBody,
     format_adapter_name,
     format_model_name,
 )
@@ -45,6 +54,9 @@ AddFiles = Callable[[Path], None]
 
 # The reads from one site, if other readers raise the stored step during each of them.
 MAX_READ_ATTEMPTS = 3
+# The site that answers may be cut off, so reads also ask the other sites for their withdrawals.
+WITHDRAWAL_POLL_INTERVAL_S = 5.0
+WITHDRAWAL_POLL_TIMEOUT_S = 1.0
 
 
 @dataclass(frozen=True)
@@ -57,14 +69,44 @@ class Answer:
     run: int = 1
 
 
-class VersionsBody(msgspec.Struct):
-    data: list[VersionStatus]
-    withdrawn_steps: list[int] = []
+class _Read(NamedTuple, Generic[Result]):
+    result: Result
+    # The step that the site has reached. It is that of the result, except for the best version.
+    reached_step: int
+    step: int
+    weights_hashes: set[str]
 
-    def get_reached_step(self, min_step: int) -> int:
-        """Return the newest listed step. A withdrawn one counts only up to `min_step`."""
-        steps = [min(step, min_step) for step in self.withdrawn_steps]
-        return max([*steps, *(version.step for version in self.data)], default=0)
+
+class SiteConnectivity(msgspec.Struct):
+    """The fields of a site's status that show whether it learns of new versions."""
+
+    is_caught_up: bool
+    member_count: int
+    reachable_count: int
+    has_fork: bool = False
+    has_manifest_conflict: bool = False
+
+    def describe_problem(self) -> str | None:
+        if self.has_fork or self.has_manifest_conflict:
+            return "the site has stopped for a fork or a manifest conflict"
+        if 2 * self.reachable_count <= self.member_count:
+            return "the site reaches no majority of the sites"
+        return None if self.is_caught_up else "the site has not caught up since its start"
+
+
+class SiteVersions(NamedTuple):
+    versions: VersionsBody
+    # Why the list may be outdated, or None.
+    problem: str | None
+
+
+class CardFields(msgspec.Struct):
+    weights_hash: str
+    values_hash: str | None = None
+
+
+class ProvenanceBody(msgspec.Struct):
+    card: CardFields
 
 
 class ModelBody(msgspec.Struct):
@@ -91,8 +133,9 @@ class AnswerBody(msgspec.Struct):
 class Client:
     """Talks to the first of `urls` that answers. One instance can serve several threads.
 
-    The highest step seen is stored under `state_directory` and sent as `min_step`. `timeout_s`
-    limits the wait for one site, and `retry_timeout_s` the retries after temporary refusals.
+    The highest step seen is stored under `state_directory` and sent as `min_step`. So is each
+    withdrawal that any site reports, and that version is never returned again. `timeout_s` limits
+    the wait for one site, and `retry_timeout_s` the retries after temporary refusals.
     """
 
     def __init__(
@@ -110,6 +153,9 @@ class Client:
         self._genesis_hash: str | None = None
         self._timeout_s = timeout_s
         self._site_count = len(urls)
+        self._withdrawal_poller = SitePoller(
+            self._transport, self._fetch_withdrawals, WITHDRAWAL_POLL_TIMEOUT_S
+        )
 
     def __enter__(self) -> Self:
         return self
@@ -155,11 +201,33 @@ class Client:
 
     def list_versions(self) -> list[VersionStatus]:
         """List the first site that has reached the highest step seen, or else the least behind."""
-        genesis_hash, min_step = self.get_genesis_hash(), 0
+        store, min_step, withdrawals = self.get_step_store(), 0, {}
+        self._start_withdrawal_polls()
         # Listing stores no step, so it needs no writable state_directory.
         with suppress(StorageError):
-            min_step = StepStore(self._state_directory, genesis_hash).read_step()
-        return self.fetch_versions(min_step).data
+            min_step = store.read_step()
+        versions = self.fetch_versions(min_step).data
+        self._withdrawal_poller.wait_for_polls()
+        with suppress(StorageError):
+            withdrawals = store.read_withdrawals()
+        return [v for v in versions if withdrawals.keys().isdisjoint((v.step, v.weights_hash))]
+
+    def create_version_poller(self, timeout_s: float) -> SitePoller[SiteVersions]:
+        """Return a poller of every site's versions. It stores the withdrawals that they report."""
+
+        def fetch_site_versions(url: str) -> SiteVersions:
+            status = self._transport.send_request(f"{url}/admin/status").data
+            problem = decode_json(status, SiteConnectivity).describe_problem()
+            return SiteVersions(self._request_versions(url, self.get_genesis_hash()), problem)
+
+        return SitePoller(self._transport, fetch_site_versions, timeout_s)
+
+    def prefer_site(self, url: str) -> None:
+        """Send the next request to `url` first, which must be one that a poller has returned."""
+        self._transport.prefer_site(url)
+
+    def get_step_store(self) -> StepStore:
+        return StepStore(self._state_directory, self.get_genesis_hash())
 
     def fetch_versions(self, min_step: int) -> VersionsBody:
         """Ask the first site that has reached `min_step`, or else the least behind."""
@@ -261,7 +329,38 @@ class Client:
     def _request_versions(self, url: str, genesis_hash: str) -> VersionsBody:
         headers = {GENESIS_HEADER: genesis_hash}
         response = self._transport.send_request(f"{url}/v1/versions", None, headers)
-        return decode_json(response.data, VersionsBody)
+        versions = decode_json(response.data, VersionsBody)
+        # Every read of a version uses the store too, and reports its failure.
+        with suppress(StorageError):
+            StepStore(self._state_directory, genesis_hash).record_withdrawals(
+                [*versions.withdrawn_steps, *versions.withdrawn_hashes]
+            )
+        return versions
+
+    def _fetch_withdrawals(self, url: str) -> None:
+        self._request_versions(url, self.get_genesis_hash())
+
+    def _explain_withdrawal(self, step: int) -> WithdrawnError:
+        """Only the response to a pin has the authority's reason, so ask for one if necessary."""
+        store, headers = self.get_step_store(), {GENESIS_HEADER: self.get_genesis_hash()}
+
+        def fetch_reason(url: str) -> None:
+            route = f"/v1/models/{format_model_name(step)}"
+            try:
+                self._transport.send_request(url + route, None, headers)
+            except WithdrawnError as error:
+                store.record_withdrawals([step], str(error))
+
+        if not store.read_withdrawals().get(step):
+            poller = SitePoller(self._transport, fetch_reason, CONNECT_TIMEOUT_S)
+            poller.start_polls()
+            poller.wait_for_polls()
+        default = f"the authority has withdrawn the version at step {step}"
+        return WithdrawnError(store.read_withdrawals().get(step) or default)
+
+    def _start_withdrawal_polls(self) -> None:
+        if self._site_count > 1:
+            self._withdrawal_poller.start_polls(WITHDRAWAL_POLL_INTERVAL_S)
 
     def _export_adapter(
         self,
@@ -286,12 +385,12 @@ class Client:
     ) -> Path:
         parent.mkdir(parents=True, exist_ok=True)
         # A repeated selection of the same best version needs no second download.
-        downloaded_steps: list[int] = []
+        downloads: list[_Read[Path]] = []
         with tempfile.TemporaryDirectory(dir=parent, prefix=".parallax-export-") as staging:
 
             def download_adapter(
                 url: str, headers: Mapping[str, str], timeout_s: float, step: int | None = step
-            ) -> tuple[int, str]:
+            ) -> _Read[Path]:
                 for earlier_download in Path(staging).iterdir():
                     shutil.rmtree(earlier_download)
                 route = f"/v1/versions/{'latest' if step is None else step}/adapter.zip{query}"
@@ -305,28 +404,28 @@ class Client:
                     except zipfile.BadZipFile as error:
                         raise SiteError(f"the download is corrupt: {error}") from None
                 served_step = int(response.headers[STEP_HEADER])
-                return served_step, format_adapter_name(served_step)
+                directory = Path(staging, format_adapter_name(served_step))
+                return _Read(directory, served_step, served_step, read_weights_hashes(directory))
 
             def download_best(
                 url: str, headers: Mapping[str, str], timeout_s: float
-            ) -> tuple[int, str]:
+            ) -> _Read[Path]:
                 """`min_step` applies to the site's newest step, because the best can be older."""
                 versions = self._request_versions(url, headers[GENESIS_HEADER])
                 min_step = int(headers[MIN_STEP_HEADER])
                 best_step = select_best_step(versions, min_step)
                 pinned_headers = {**headers, MIN_STEP_HEADER: "0"}
-                name = format_adapter_name(best_step)
-                if downloaded_steps != [best_step]:
-                    downloaded_steps.clear()
-                    download_adapter(url, pinned_headers, timeout_s, best_step)
-                    downloaded_steps.append(best_step)
-                return versions.get_reached_step(min_step), name
+                if [item.step for item in downloads] != [best_step]:
+                    downloads.clear()
+                    downloads.append(download_adapter(url, pinned_headers, timeout_s, best_step))
+                return downloads[0]._replace(reached_step=versions.get_reached_step(min_step))
 
-            download = download_best if selects_best else download_adapter
-            name = self._read_version(download, is_pinned=step is not None)
+            directory = self._read_version(
+                download_best if selects_best else download_adapter, step
+            )
             if add_files is not None:
-                add_files(Path(staging, name))
-            return move_new_directory(Path(staging, name), parent / name)
+                add_files(directory)
+            return move_new_directory(directory, parent / directory.name)
 
     def _request_answer(self, route: str, fields: dict[str, Any], step: int | None) -> Answer:
         for name in ("model", "n", "stream"):
@@ -344,9 +443,7 @@ class Client:
 
         tried_urls: set[str] = set()
 
-        def post_prompt(
-            url: str, headers: Mapping[str, str], timeout_s: float
-        ) -> tuple[int, Answer]:
+        def post_prompt(url: str, headers: Mapping[str, str], timeout_s: float) -> _Read[Answer]:
             headers = {**headers, "Content-Type": "application/json"}
             if self._site_count > 1 and url not in tried_urls:
                 # Wait in a site's queue only once no site has capacity.
@@ -359,23 +456,47 @@ class Client:
             answer = Answer(
                 text, parsed.step, parsed.weights_hash, choice.finish_reason, url, parsed.run
             )
-            return parsed.step, answer
+            return _Read(answer, answer.step, answer.step, {answer.weights_hash})
 
-        return self._read_version(post_prompt, is_pinned=step is not None)
+        return self._read_version(post_prompt, step)
 
     def _read_version(
-        self, read: Callable[[str, Mapping[str, str], float], tuple[int, Result]], is_pinned: bool
+        self,
+        read: Callable[[str, Mapping[str, str], float], _Read[Result]],
+        pinned_step: int | None,
     ) -> Result:
-        """Call `read`, which returns a step and a result, and store the step before returning."""
-        genesis_hash = self.get_genesis_hash()
-        store = StepStore(self._state_directory, genesis_hash)
+        """Return the result of `read` once its step is stored, unless it is old or withdrawn."""
+        genesis_hash, store = self.get_genesis_hash(), self.get_step_store()
+        is_pinned = pinned_step is not None
+        if pinned_step is not None and pinned_step in store.read_withdrawals():
+            raise self._explain_withdrawal(pinned_step)
+        self._start_withdrawal_polls()
+
+        def read_valid_version(url: str, min_step: int, timeout_s: float) -> _Read[Result]:
+            headers = {GENESIS_HEADER: genesis_hash, MIN_STEP_HEADER: str(min_step)}
+            try:
+                served = read(url, headers, timeout_s)
+            except SiteError as error:
+                if isinstance(error, WithdrawnError) and pinned_step is not None:
+                    store.record_withdrawals([pinned_step], str(error))
+                elif error.code == "version_unavailable" and self._site_count > 1:
+                    # The cause may be a withdrawal, of which the next site does not know.
+                    with suppress(SiteError):
+                        self._transport.call_site(self._fetch_withdrawals, url)
+                raise
+            self._withdrawal_poller.wait_for_polls()
+            if store.read_withdrawals().keys() & {served.step, *served.weights_hashes}:
+                if is_pinned:
+                    raise self._explain_withdrawal(served.step)
+                message = f"the site serves step {served.step}, which the authority has withdrawn"
+                raise SiteError(message, HTTPStatus.SERVICE_UNAVAILABLE)
+            return served
 
         def read_from_site(url: str) -> Result:
             deadline, remaining_s = time.monotonic() + self._timeout_s, self._timeout_s
             for _ in range(MAX_READ_ATTEMPTS):
                 min_step = 0 if is_pinned else store.read_step()
-                headers = {GENESIS_HEADER: genesis_hash, MIN_STEP_HEADER: str(min_step)}
-                step, result = read(url, headers, remaining_s)
+                result, step, _, _ = read_valid_version(url, min_step, remaining_s)
                 if step < min_step:
                     raise SiteError(f"the site returned step {step} for min_step {min_step}")
                 # Another thread or process may have seen a newer version during the request.
@@ -389,6 +510,15 @@ class Client:
             )
 
         return self._transport.call_with_failover(read_from_site)
+
+
+def read_weights_hashes(directory: Path) -> set[str]:
+    """Return the hashes in the model card of an export, or none if it has no readable card."""
+    try:
+        card = decode_json((directory / PROVENANCE_FILE_NAME).read_bytes(), ProvenanceBody).card
+    except (OSError, SiteError):
+        return set()
+    return {card.weights_hash, card.values_hash or card.weights_hash}
 
 
 def select_best_step(versions: VersionsBody, min_step: int) -> int:

@@ -1,17 +1,19 @@
 """Sends the client's HTTP requests, and fails over between sites."""
 
 import os
+import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
 import urllib3
 
 from parallax_walk.errors import ConfigurationError, ParallaxError, ReadRefusedError
-from parallax_walk.threads import THREAD_LIMIT_MESSAGE, call_with_timeout
+from parallax_walk.threads import THREAD_LIMIT_MESSAGE, start_call
 
 Result = TypeVar("Result")
 
@@ -24,16 +26,31 @@ RETRYABLE_STATUSES = (429, 503)
 class SiteError(ParallaxError):
     """One site failed a request. `status` is None if no valid HTTP response arrived."""
 
-    def __init__(self, message: str, status: int | None = None, param: str | None = None) -> None:
+    def __init__(
+        self,
+        message: str,
+        status: int | None = None,
+        param: str | None = None,
+        code: str | int | None = None,
+    ) -> None:
         super().__init__(message)
         self.status = status
+        self.code = code
         # Each site sets its own `api.max_request_bytes` and `api.max_completion_tokens`.
         self.exceeds_site_limit = status == 413 or (status, param) == (400, "max_tokens")
+
+
+class WithdrawnError(SiteError):
+    """The authority has withdrawn the pinned version, so no other site is asked for it."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(message, 410)
 
 
 class ErrorFields(msgspec.Struct):
     message: str
     param: str | None = None
+    code: str | int | None = None
 
 
 class ErrorBody(msgspec.Struct):
@@ -63,12 +80,17 @@ class _DeadlineError(urllib3.exceptions.TimeoutError):
     pass
 
 
+def _start_call(function: Callable[[], Result]) -> Future[Result]:
+    try:
+        return start_call(function)
+    except RuntimeError as error:
+        raise ParallaxError(f"the client's process {THREAD_LIMIT_MESSAGE} ({error})") from None
+
+
 def _call_with_timeout(function: Callable[[], Result], timeout_s: float) -> Result:
     """A socket's timeout restarts with every received segment, so it is no deadline."""
     try:
-        return call_with_timeout(function, timeout_s)
-    except RuntimeError as error:
-        raise ParallaxError(f"the client's process {THREAD_LIMIT_MESSAGE} ({error})") from None
+        return _start_call(function).result(timeout_s)
     except TimeoutError:
         raise _DeadlineError from None
 
@@ -87,7 +109,7 @@ class Transport:
         api_key = (api_key or "").strip()
         if not (api_key.isascii() and api_key.isprintable()):
             raise ConfigurationError("the API key holds characters other than printable ASCII")
-        self._urls = [normalize_url(url) for url in urls]
+        self.urls = [normalize_url(url) for url in urls]
         self._preferred_index = 0
         self._timeout_s = timeout_s
         self._retry_timeout_s = retry_timeout_s
@@ -140,7 +162,12 @@ class Transport:
             fields = decode_json(response.data, ErrorBody).error
         except SiteError:
             fields = ErrorFields(f"HTTP status {response.status}")
-        raise SiteError(fields.message, response.status, fields.param)
+        if fields.code == "version_withdrawn":
+            raise WithdrawnError(fields.message)
+        raise SiteError(fields.message, response.status, fields.param, fields.code)
+
+    def prefer_site(self, url: str) -> None:
+        self._preferred_index = self.urls.index(url)
 
     def call_with_failover(self, attempt: Callable[[str], Result]) -> Result:
         """Call `attempt` with each site's URL, starting at the last site that succeeded.
@@ -152,33 +179,32 @@ class Transport:
         while True:
             failures: dict[str, SiteError] = {}
             first_index = self._preferred_index
-            for offset in range(len(self._urls)):
-                index = (first_index + offset) % len(self._urls)
-                url = self._urls[index]
+            for offset in range(len(self.urls)):
+                url = self.urls[(first_index + offset) % len(self.urls)]
                 try:
-                    result = attempt(url)
-                except urllib3.exceptions.HTTPError as error:
-                    failures[url] = SiteError(self._describe_failure(error))
+                    result = self.call_site(attempt, url)
+                except WithdrawnError:
+                    raise
                 except SiteError as error:
                     if error.status == 400 and not error.exceeds_site_limit:
                         # The request itself is at fault, so every site would refuse it.
                         raise ConfigurationError(str(error)) from None
                     failures[url] = error
                 else:
-                    self._preferred_index = index
+                    self.prefer_site(url)
                     return result
-            summary = "; ".join(f"{url}: {error}" for url, error in failures.items())
-            if not any(error.status in RETRYABLE_STATUSES for error in failures.values()):
-                # A site that is down may accept later what the others have refused.
-                for failure in failures.values():
-                    if failure.status is None or failure.status >= 500:
-                        raise SiteError(summary, failure.status)
-                if any(error.exceeds_site_limit for error in failures.values()):
-                    raise ConfigurationError(summary)
-                raise SiteError(summary, failures[url].status)
-            if time.monotonic() + RETRY_INTERVAL_S > deadline:
-                raise ReadRefusedError(summary)
+            failure = combine_failures(failures)
+            is_late = time.monotonic() + RETRY_INTERVAL_S > deadline
+            if is_late or not isinstance(failure, ReadRefusedError):
+                raise failure
             time.sleep(RETRY_INTERVAL_S)
+
+    def call_site(self, attempt: Callable[[str], Result], url: str) -> Result:
+        """Call `attempt` with `url`, and raise a failed connection as SiteError."""
+        try:
+            return attempt(url)
+        except urllib3.exceptions.HTTPError as error:
+            raise SiteError(self._describe_failure(error)) from None
 
     def _describe_failure(self, error: urllib3.exceptions.HTTPError) -> str:
         cause = error.__cause__ or error
@@ -196,3 +222,79 @@ class Transport:
                     "has the port of api.listen_address, and https if the API uses TLS"
                 )
         return f"no response: {cause}"
+
+
+def combine_failures(failures: Mapping[str, BaseException]) -> ParallaxError:
+    """Return the error of a request that every site has failed. `failures` is by URL."""
+    summary = "; ".join(f"{url}: {error}" for url, error in failures.items())
+    errors = [e if isinstance(e, SiteError) else SiteError(str(e)) for e in failures.values()]
+    if any(error.status in RETRYABLE_STATUSES for error in errors):
+        return ReadRefusedError(summary)
+    # A site that is down may accept later what the others have refused.
+    for error in errors:
+        if error.status is None or error.status >= 500:
+            return SiteError(summary, error.status)
+    if any(error.exceeds_site_limit for error in errors):
+        return ConfigurationError(summary)
+    return SiteError(summary, errors[-1].status)
+
+
+class _Poll(NamedTuple):
+    future: Future
+    start_time: float
+    # The site's poll before this one, which has finished.
+    previous: Future | None
+
+
+class SitePoller(Generic[Result]):
+    """Calls `fetch` for all sites at once, with at most one call in progress for each site.
+
+    A site that does not answer delays one poll by `timeout_s`, and is then no longer waited for.
+    """
+
+    def __init__(
+        self, transport: Transport, fetch: Callable[[str], Result], timeout_s: float
+    ) -> None:
+        self._transport = transport
+        self._fetch = fetch
+        self._timeout_s = timeout_s
+        self._reset_polls()
+
+    def _reset_polls(self) -> None:
+        self._polls: dict[str, _Poll] = {}
+        self._lock, self._process_id = threading.Lock(), os.getpid()
+
+    def start_polls(self, interval_s: float = 0.0) -> None:
+        """Poll the sites whose last poll has finished, and started `interval_s` ago or earlier."""
+        if self._process_id != os.getpid():
+            # A forked process has none of the threads.
+            self._reset_polls()
+        with self._lock:
+            for url in self._transport.urls:
+                last, now = self._polls.get(url), time.monotonic()
+                if last is None or (last.future.done() and now >= last.start_time + interval_s):
+                    call = partial(self._transport.call_site, self._fetch, url)
+                    self._polls[url] = _Poll(_start_call(call), now, last and last.future)
+
+    def wait_for_polls(self) -> None:
+        for poll in list(self._polls.values()):
+            if poll.previous is None or poll.previous.exception() is None:
+                wait([poll.future], max(0, poll.start_time + self._timeout_s - time.monotonic()))
+
+    def fetch_results(self) -> dict[str, Result]:
+        """Poll, and return each site's last result by URL. Raise if all sites have failed.
+
+        The results of this poll come before the earlier ones of sites that are slow.
+        """
+        self.start_polls()
+        self.wait_for_polls()
+        while True:
+            pending = {url: poll for url, poll in self._polls.items() if not poll.future.done()}
+            finished = {url: poll.future for url, poll in self._polls.items() if url not in pending}
+            finished |= {url: poll.previous for url, poll in pending.items() if poll.previous}
+            failures = {url: error for url, item in finished.items() if (error := item.exception())}
+            if len(failures) < len(finished):
+                return {url: item.result() for url, item in finished.items() if url not in failures}
+            if not pending:
+                raise combine_failures(failures)
+            wait([poll.future for poll in pending.values()], return_when=FIRST_COMPLETED)

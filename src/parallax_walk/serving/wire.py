@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from parallax_walk.protocol.records import Record
+from parallax_walk.status import VersionStatus
 
 DEFAULT_TIMEOUT_S = 120.0
 DEFAULT_URL = "http://127.0.0.1:8400"
@@ -32,6 +33,21 @@ class LedgerItem(msgspec.Struct, frozen=True):
     record: Record
     # The record's fields by name, for programs that cannot decode `record`.
     fields: dict[str, Any] = {}
+
+
+class VersionsBody(msgspec.Struct):
+    """The response of `GET /v1/versions`. Release 0.6.0 sends only the first two fields."""
+
+    data: list[VersionStatus]
+    withdrawn_steps: list[int] = []
+    withdrawn_hashes: list[str] = []
+    # Published versions that the site keeps, and has yet to fetch from a neighbor.
+    pending_steps: list[int] = []
+
+    def get_reached_step(self, min_step: int) -> int:
+        """Return the newest listed step. A withdrawn one counts only up to `min_step`."""
+        steps = [min(step, min_step) for step in self.withdrawn_steps]
+        return max([*steps, *(version.step for version in self.data)], default=0)
 
 
 def format_model_name(step: int) -> str:

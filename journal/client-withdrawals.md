@@ -1,0 +1,41 @@
+# How clients learn of a withdrawal
+
+## Problem
+
+A site that is cut off cannot know of a withdrawal, and goes on answering local reads. The client treated its URLs as
+interchangeable: it stayed with the first that answered, and took any refusal to the next. So it found the one site that still
+had the withdrawn weights, exactly when the others refused them. The follower had the same rule for its list of versions.
+
+## Options
+
+| Option | Result |
+|---|---|
+| End the failover at a 410 | Fixes one order of the URLs, for one command. The next command, or the other order, gets the weights |
+| Also store the withdrawal beside the highest step | Final for all of a user's processes. Misses an unpinned read: the informed site answers 503, not 410, and the next site serves the withdrawn version as its newest |
+| Also read the list of a site that refuses with `version_unavailable` | Closes that case, with the API of 0.6.0. Misses a cut-off site in first position, which never fails |
+| Ask every site before each read | Each read waits for the slowest site |
+| **All of the first three, and ask every site during the read, at most every 5 s** | Chosen. The polls overlap the answer. A site that failed its last poll is not waited for |
+
+The check comes after the answer, so that it also covers a withdrawal that another thread learns meanwhile.
+It compares the step and the weights' hashes, because a rollback repeats weights under a new step.
+
+The first draft refused a stored step without any request. A step that came from a list then lost the authority's reason,
+which only a 410 has. The client now asks the sites for it once.
+
+## The follower
+
+It polls all sites with the same poller, and merges the lists of those that reach a majority and have no alarm. The others count only
+if there is no such site, and then with a warning. Merging all lists was rejected: a site that stopped for a fork lists versions
+that it refuses to send, and the follower would retry the first of them for ever.
+
+The highest step applies until the first delivery only. Applied always, it would stop a follower whose site is one version
+behind the site at which the same user queries, and it contradicts delivering every version in order.
+
+A site that returns fetches the newest version first. The follower cannot tell a version that is on its way from one that is no longer
+kept, so the list now names `pending_steps`. A fixed delay before each delivery was rejected, as transfers take from milliseconds to minutes.
+The wait ends after 10 minutes, since a slow site may never get to an old version.
+
+## Cost
+
+With several URLs, one list request to each site every 5 s while a client reads, and up to 1 s once for a site that hangs. A follower sends
+two requests a second to each site instead of one to a single site. A withdrawal can still be missed if no site that knows of it answers in time.

@@ -1,0 +1,146 @@
+"""`export --follow` with sites that are cut off, behind or still fetching, and with withdrawals."""
+
+import os
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from parallax_walk.errors import ParallaxError
+from parallax_walk.serving import follower as follower_module
+from parallax_walk.serving.client import Client
+from parallax_walk.serving.follower import open_follower
+from parallax_walk.serving.vllm import VllmServer
+from tests.serving.fakes import FakeBackend, withdraw_version
+from tests.serving.test_follower import get_latest_step, list_steps, publish_versions, vllm
+
+__all__ = ["vllm"]
+
+
+@pytest.fixture(autouse=True)
+def wait_for_all_sites(monkeypatch):
+    monkeypatch.setattr(follower_module, "SITE_POLL_TIMEOUT_S", 60)
+
+
+def cut_off(server):
+    server.backend.status_changes["reachable_count"] = 1
+
+
+def poll_sites(follower):
+    try:
+        return list(follower.deliver_versions())
+    finally:
+        follower.apply_retention()
+
+
+def test_versions_and_withdrawals_come_from_any_site(start_server, tmp_path):
+    first, second = start_server(), start_server()
+    with open_follower(Client([first.url, second.url]), tmp_path, 9) as follower:
+        assert poll_sites(follower) == [10]
+        publish_versions(second.backend, 20, 30)
+        assert poll_sites(follower) == [20, 30]
+        publish_versions(first.backend, 40)
+        publish_versions(second.backend, 40, 50)
+        for step in (10, 40):
+            withdraw_version(second.backend, step)
+        assert poll_sites(follower) == [50]
+    assert list_steps(tmp_path) == [20, 30, 50]
+
+
+def test_warns_while_all_sites_are_cut_off(start_server, tmp_path):
+    first, second = start_server(), start_server()
+    with open_follower(Client([first.url, second.url]), tmp_path, 9) as follower:
+        cut_off(first)
+        assert poll_sites(follower) == [10]
+        cut_off(second)
+        with pytest.raises(ParallaxError, match=r"withdrawals may be missing.*no majority"):
+            poll_sites(follower)
+    assert get_latest_step(tmp_path) == 10
+
+
+def test_site_that_never_answers_holds_up_no_delivery(start_server, tmp_path, monkeypatch):
+    monkeypatch.setattr(follower_module, "SITE_POLL_TIMEOUT_S", 0.05)
+    first, second = start_server(), start_server()
+    with open_follower(Client([first.url, second.url], timeout_s=3600), tmp_path, 9) as follower:
+        assert poll_sites(follower) == [10]
+        first.close()
+        with socket.create_server(("127.0.0.1", first.server.port)):
+            publish_versions(second.backend, 20)
+            while not (steps := poll_sites(follower)):
+                pass
+    assert steps == [20]
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_starts_only_at_the_step_that_the_user_has_seen(start_server, tmp_path, is_withdrawn):
+    current, behind = start_server(FakeBackend([10, 20])), start_server(FakeBackend([10, 20]))
+    assert Client(current.url).complete("a").step == 20
+    withdraw_version(behind.backend, 20) if is_withdrawn else behind.backend.weights.pop(20)
+    with open_follower(Client(behind.url), tmp_path, 9) as follower:
+        with pytest.raises(ParallaxError, match="step 10, but you have seen step 20"):
+            poll_sites(follower)
+        assert list_steps(tmp_path) == []
+        publish_versions(behind.backend, 30)
+        assert poll_sites(follower) == [30]
+
+
+def test_copy_that_the_sites_have_forgotten_is_withdrawn_too(start_server, tmp_path):
+    server = start_server(backend := FakeBackend([10, 20]))
+    with open_follower(Client(server.url), tmp_path, 9) as follower:
+        poll_sites(follower)
+        backend.weights[30] = backend.weights[10]
+        publish_versions(backend, 40)
+        assert poll_sites(follower) == [30, 40]
+        del backend.weights[30]
+        withdraw_version(backend, 10)
+        poll_sites(follower)
+    assert list_steps(tmp_path) == [20, 40]
+
+
+def test_failed_unload_blocks_no_other_removal(start_server, tmp_path, vllm):
+    server, engine = start_server(), VllmServer(vllm.url, "vllm-key", tmp_path)
+    with open_follower(Client(server.url), tmp_path, 3, vllm=engine) as follower:
+        for step in (20, 30, 40):
+            publish_versions(server.backend, step)
+            poll_sites(follower)
+        vllm.stuck_names = {"parallax@20"}
+        for step in (20, 30):
+            withdraw_version(server.backend, step)
+        publish_versions(server.backend, 50)
+        with pytest.raises(ParallaxError, match="cannot unload"):
+            poll_sites(follower)
+        assert list(vllm.adapters) == ["parallax@20", "parallax@40", "parallax@50"]
+        assert list_steps(tmp_path) == [40, 50]
+        vllm.stuck_names = set()
+        poll_sites(follower)
+    assert list(vllm.adapters) == ["parallax@40", "parallax@50"]
+
+
+def test_withdrawn_version_is_removed_before_the_next_download(start_server, tmp_path):
+    server, seen_steps = start_server(), []
+
+    def record_steps(directory):
+        seen_steps.append(list_steps(tmp_path))
+
+    with open_follower(Client(server.url), tmp_path, 9, record_steps) as follower:
+        poll_sites(follower)
+        publish_versions(server.backend, 20)
+        withdraw_version(server.backend, 10)
+        assert poll_sites(follower) == [20]
+    assert seen_steps == [[], []]
+
+
+def test_command_prints_a_line_for_a_withdrawal_also_after_its_restart(start_server, tmp_path):
+    server = start_server()
+    command = [sys.executable, "-m", "parallax_walk", "export", "--follow", "--url", server.url]
+    for is_restart in (False, True):
+        with subprocess.Popen([*command, "-o", tmp_path], stdout=subprocess.PIPE) as process:
+            try:
+                if not is_restart:
+                    assert process.stdout.readline().endswith(b"parallax-step-000000010\n")
+                    withdraw_version(server.backend, 10)
+                assert process.stdout.readline() == b"withdrawn: step 10\n"
+                assert not os.path.lexists(tmp_path / "latest")
+            finally:
+                process.kill()
