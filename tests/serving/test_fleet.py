@@ -10,7 +10,6 @@ from parallax_walk.cli.app import app
 from parallax_walk.serving.fleet import create_member_report
 from parallax_walk.training.contribution import BudgetStatus
 from tests.serving.fakes import FakeBackend
-from tests.serving.test_dashboard import page  # noqa: F401
 
 SECRET = "312 patients in /srv/oncology"
 
@@ -62,7 +61,7 @@ def test_metrics_and_command_show_each_site(server):
     assert "Sites with problems: 6 of 7." in lines
 
 
-def test_dashboard_asks_at_the_press_of_a_button(server, page):  # noqa: F811
+def test_dashboard_asks_at_the_press_of_a_button(server, page):
     page.goto(server.url)
     page.click("#ask-fleet")
     page.wait_for_selector("#fleet tr:nth-child(7)")
