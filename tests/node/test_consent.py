@@ -16,9 +16,9 @@ from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.participation import ParticipationConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.node.asyncio_host import open_store
-from parallax_walk.node.consent import Consent, Enrolment, record_enrolment
+from parallax_walk.node.consent import Consent, Enrolment, record_enrolment, store_enrolment
 from parallax_walk.node.enrolment_backup import EnrolmentBackup
-from parallax_walk.storage.layout import ACCEPTOR_KEY
+from parallax_walk.storage.layout import ACCEPTOR_KEY, get_manifest_key
 from tests.admin.consortia import create_consortium
 from tests.admin.test_manifest_conflicts import sign_new_site
 from tests.simulator.scripted import ScriptedSimulation
@@ -47,7 +47,9 @@ def test_weaker_manifest_needs_agreement_even_as_the_manifest_file(tmp_path, ass
     config = create_config(tmp_path, authority)
     enrolled = authority.load_manifest()
     stricter = changes.set_settings(enrolled, ["training.privacy.epsilon=7"])
-    consent = Consent(config, record_enrolment(config))
+    enrolment = replace(record_enrolment(config), is_confirmed=True)
+    store_enrolment(config, enrolment)
+    consent = Consent(config, enrolment)
     assert (consent.get_refusal(enrolled), consent.get_refusal(stricter)) == (None, None)
 
     weaker = changes.set_settings(enrolled, [f"training.privacy.{assignment}"])
@@ -125,7 +127,7 @@ def test_site_that_has_trained_under_an_unknown_enrolment_needs_its_own_limits()
 
 
 def test_site_that_is_new_to_the_walk_enrols_with_its_manifest():
-    simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False)
+    simulation, current = ScriptedSimulation(12), Enrolment("", True, 8.0, 1e-7, False)
     [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
     consent = Consent(NodeConfig("new"), current)
     EnrolmentBackup(consent, simulation.hosts[site].engine, lambda enrolment: None).start()
@@ -134,7 +136,7 @@ def test_site_that_is_new_to_the_walk_enrols_with_its_manifest():
 
 @pytest.mark.parametrize("is_recovered_first", [False, True])
 def test_site_whose_visits_a_restore_erased_does_not_enrol_again(is_recovered_first):
-    simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False, True)
+    simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False)
     [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
     backups, others = simulation.create_backups(), simulation.list_others([site])
     simulation.wait_for_saves(24)
@@ -247,21 +249,52 @@ def test_rebuilt_site_waits_if_a_restored_minority_had_its_guarantee():
     assert not consent.has_limits
 
 
-@pytest.mark.parametrize("is_started_first", [False, True])
-def test_site_enrols_only_with_a_manifest_from_before_the_weakening(tmp_path, is_started_first):
+@pytest.mark.parametrize("start_serial", [1, 2, 3])
+def test_site_without_a_record_needs_its_own_limits_after_a_weakening(tmp_path, start_serial):
+    """It may have enrolled under manifest 2, whichever manifest it starts with now."""
     authority = create_consortium(tmp_path, 4)
-    for epsilon, is_started in ((4, is_started_first), (7, True)):
-        assignments = [f"training.privacy.epsilon={epsilon}"]
-        authority.sign_successor(changes.set_settings(authority.load_manifest(), assignments))
-        if is_started:
+    for serial, epsilon in enumerate((8, 4, 7), 1):
+        if serial > 1:
+            assignments = [f"training.privacy.epsilon={epsilon}"]
+            authority.sign_successor(changes.set_settings(authority.load_manifest(), assignments))
+        if serial == start_serial:
             enrolment = record_enrolment(create_config(tmp_path, authority))
     simulation, consent = ScriptedSimulation(12), Consent(NodeConfig("s0"), enrolment)
     [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
     engine = simulation.hosts[site].engine
     engine.context.set_manifest(replace(simulation.manifest, serial=3))
     EnrolmentBackup(consent, engine, lambda enrolment: None).start()
-    expected = (True, 4) if is_started_first else (False, 7)
-    assert (consent.has_limits, consent.enrolment.epsilon) == expected
+    assert "enrolment is lost" in consent.get_refusal(simulation.manifest)
+
+
+def test_site_without_a_record_also_enrols_under_the_newest_manifest():
+    simulation = ScriptedSimulation(12)
+    [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
+    consent = Consent(NodeConfig("rebuilt"), Enrolment("", False, 8.0, 1e-7, False, True))
+    engine, training = simulation.hosts[site].engine, TrainingSettings(privacy=PrivacySettings())
+    site_ids = (simulation.get_site_id(site),)
+    engine.context.set_manifest(
+        replace(simulation.manifest, serial=2, training=training, unweakened_site_ids=site_ids)
+    )
+    EnrolmentBackup(consent, engine, lambda enrolment: None).start()
+    assert consent.has_limits and consent.requires_privacy
+
+
+def test_first_manifest_allows_nothing_before_the_members_are_asked(tmp_path):
+    authority = create_consortium(tmp_path, 4)
+    config = create_config(tmp_path, authority)
+    for _ in range(2):
+        consent = Consent(config, record_enrolment(config))
+        assert "asks the other sites" in consent.get_refusal(authority.load_manifest())
+        with closing(open_store(config, authority.manifest_file.read_bytes())) as store:
+            key = get_manifest_key(*authority.load_manifest().identifier)
+            store.write_batch({key: authority.manifest_file.read_bytes()}, ())
+
+
+def test_enrolment_in_an_earlier_consortium_still_applies(tmp_path):
+    config = create_config(tmp_path, create_consortium(tmp_path, 4))
+    store_enrolment(config, Enrolment("earlier", True, 2.0, 1e-9))
+    assert record_enrolment(config).guarantee == (True, 2.0, 1e-9)
 
 
 @pytest.mark.parametrize("assignment", ["enabled=false", "epsilon=12.0000001", "delta=1e-6"])

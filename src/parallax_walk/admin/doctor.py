@@ -18,6 +18,7 @@ from parallax_walk.admin.training_check import (
     check_budget_files,
     plan_next_step,
     predict_contribution,
+    read_budget_guarantee,
 )
 from parallax_walk.config.ca_chain import is_issued_by, verify_ca_chain
 from parallax_walk.config.keys import (
@@ -363,6 +364,10 @@ def _check_privacy(config: NodeConfig, manifest: Manifest) -> Check | str:
 
 def _check_consent(config: NodeConfig, manifest: Manifest) -> Check | str:
     consent = Consent(config, load_enrolment(config))
+    try:
+        consent.record_budget_guarantee(read_budget_guarantee(config, manifest))
+    except ParallaxError as error:
+        consent.budget_read_error = str(error)
     if objection := consent.get_privacy_objection(manifest):
         return Check("consent", "warning", objection, "agree, or ask the authority to undo it")
     directory = Path(config.state_directory)

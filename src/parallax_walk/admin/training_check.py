@@ -12,6 +12,7 @@ from parallax_walk.config.signed_manifest import is_legacy_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.migrations.spending import may_have_unrecorded_period
 from parallax_walk.notes.dataset import open_notes
+from parallax_walk.protocol.reservations import Guarantee
 from parallax_walk.storage.layout import has_legacy_state
 from parallax_walk.storage.ledger_reader import is_legacy_directory, read_value
 from parallax_walk.storage.state_directory import DATABASE_NAME
@@ -38,11 +39,7 @@ def check_budget_files(config: NodeConfig, manifest: Manifest) -> BudgetStatus:
     """Return the status, or raise if the node could not write the budget file or a copy."""
     budget = open_site_budget(config, manifest)
     for path in (budget.path, *map(Path, config.notes.privacy_budget_copies), *budget.shared.paths):
-        probe = threading.Thread(target=_probe_file, args=(path,), daemon=True)
-        probe.start()
-        probe.join(FILE_TIMEOUT_S)
-        if probe.is_alive():
-            raise ConfigurationError(f"{path} has not responded within {FILE_TIMEOUT_S:g} s")
+        _check_file_responds(path)
         # SQLite creates its journal next to the file, and a copy is replaced by renaming.
         if not os.access(path.parent, os.W_OK | os.X_OK):
             raise ConfigurationError(f"{path.parent} is not a writable directory")
@@ -54,6 +51,21 @@ def check_budget_files(config: NodeConfig, manifest: Manifest) -> BudgetStatus:
     history = budget.files.read_history()
     has_unrecorded_period = history.has_unrecorded_period(is_legacy or _has_legacy_state(config))
     return budget.read_status(manifest.training.privacy, has_unrecorded_period)
+
+
+def read_budget_guarantee(config: NodeConfig, manifest: Manifest) -> Guarantee | None:
+    budget = open_site_budget(config, manifest)
+    for path in (budget.path, *budget.copy_paths):
+        _check_file_responds(path)
+    return budget.files.read_history().guarantee
+
+
+def _check_file_responds(path: Path) -> None:
+    probe = threading.Thread(target=_probe_file, args=(path,), daemon=True)
+    probe.start()
+    probe.join(FILE_TIMEOUT_S)
+    if probe.is_alive():
+        raise ConfigurationError(f"{path} has not responded within {FILE_TIMEOUT_S:g} s")
 
 
 def _has_legacy_state(config: NodeConfig) -> bool:

@@ -16,6 +16,7 @@ from parallax_walk.errors import ParallaxError, StorageError, WorkerError
 from parallax_walk.migrations.spending import may_be_unlisted, may_have_unrecorded_period
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest, ExchangeResult
 from parallax_walk.node.budget_lead import select_reservation
+from parallax_walk.node.consent import Consent
 from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.reservations import Reading, covers_costs
@@ -52,6 +53,7 @@ class BudgetBackup:
     """`run_job(function, callback)` runs a blocking function off the event loop.
 
     Create it before `site` starts, whose first write replaces the evidence of a restore.
+    `consent` gets the guarantee in the files before any result may be charged to them.
     """
 
     def __init__(
@@ -60,7 +62,11 @@ class BudgetBackup:
         site: SiteEngine,
         run_job: JobRunner,
         has_legacy_manifest: bool = False,
+        consent: Consent | None = None,
     ) -> None:
+        self._consent = consent
+        if consent is not None:
+            consent.budget_read_error = f"{budget.path} or a copy has not responded yet"
         self._budget = budget
         self._context = site.context
         self._replica = site.replica
@@ -321,6 +327,7 @@ class BudgetBackup:
             0 if self.is_verified else self._get_token_position(),
             may_be_unlisted(self.manifest, self._context.site),
             self._reservations.permit.witnessed_enrolment_ids,
+            self._consent is None or self._consent.has_accepted(self.manifest),
         )
         tests_writing = self._tests_writing or self.storage_error is not None
         self._tests_writing = False
@@ -333,6 +340,11 @@ class BudgetBackup:
 
     def _finish_exchange(self, result: ExchangeResult | ParallaxError) -> None:
         previous_refusal = self.get_refusal()
+        if self._consent is not None and isinstance(result, ExchangeResult):
+            previous = self._consent.guarantee, self._consent.budget_read_error
+            self._consent.record_budget_guarantee(result.guarantee)
+            if previous != (self._consent.guarantee, None):
+                self._context.request_poll()
         if isinstance(result, ParallaxError):
             self._set_storage_error(str(result))
         elif result.write_error is not None:
@@ -367,6 +379,8 @@ class BudgetBackup:
         if self.storage_error is None:
             self._context.log_event(events.PrivacyBudgetFailed(error))
         self.storage_error = error
+        if self._consent is not None and self._consent.budget_read_error:
+            self._consent.budget_read_error = error
 
     def _invoke_callbacks(self) -> None:
         self._reservations.is_result_waiting, self._awaited_splits = False, []

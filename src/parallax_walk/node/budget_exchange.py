@@ -48,6 +48,8 @@ class ExchangeRequest(NamedTuple):
     token_position: int = 0
     may_be_unlisted: bool = False
     witnessed_enrolment_ids: frozenset[str] = frozenset()
+    # False while the site refuses `settings`, which then must not decide who joins a cohort.
+    is_accepted: bool = True
 
 
 class ExchangeResult(NamedTuple):
@@ -92,7 +94,8 @@ class BudgetExchange:
         try:
             with files.edit_history(tests_writing) as history:
                 lacked_costs = self._update_history(history, request)
-                if request.settings.enabled and request.reading and not request.is_closed:
+                is_in_force = request.settings.enabled and request.is_accepted
+                if is_in_force and request.reading and not request.is_closed:
                     # The trainer reports notes that cannot be read.
                     with contextlib.suppress(ParallaxError, OSError):
                         self._budget.advance_cohort(history, request.settings)

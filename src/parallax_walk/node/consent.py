@@ -10,7 +10,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.protocol.reservations import Guarantee
+from parallax_walk.protocol.reservations import Guarantee, select_stricter
 from parallax_walk.storage.files import write_file
 from parallax_walk.storage.ledger_reader import read_manifests
 from parallax_walk.storage.state_directory import DATABASE_NAME
@@ -25,8 +25,8 @@ class Enrolment(msgspec.Struct, frozen=True, omit_defaults=True):
     delta: float
     # False while the site may have run with an earlier manifest, and have lost the record of it.
     is_confirmed: bool = True
-    # Whether an unconfirmed guarantee is from a manifest that lists the site as unweakened.
-    precedes_weakening: bool = False
+    # Whether an unconfirmed guarantee includes that of the consortium's first manifest.
+    includes_first_manifest: bool = False
 
     @property
     def guarantee(self) -> Guarantee:
@@ -40,6 +40,19 @@ class Consent:
         self.enrolment = enrolment
         # Set if the site may have run before, and no member knows under which guarantee.
         self.is_enrolment_lost = False
+        # Why the budget files, which may hold a stricter guarantee, have not been read yet.
+        self.budget_read_error: str | None = None
+        self._budget_guarantee: Guarantee | None = None
+
+    def record_budget_guarantee(self, guarantee: Guarantee | None) -> None:
+        """Apply the `guarantee` of the budget files, which may be from another consortium."""
+        self._budget_guarantee = select_stricter(self._budget_guarantee, guarantee)
+        self.budget_read_error = None
+
+    @property
+    def guarantee(self) -> Guarantee:
+        """The strictest one in the site's own files."""
+        return self.enrolment.guarantee.select_stricter(self._budget_guarantee)
 
     @property
     def has_limits(self) -> bool:
@@ -58,28 +71,37 @@ class Consent:
         own = self._config
         if own.requires_privacy is not None:
             return own.requires_privacy
-        return self.enrolment.is_private or bool(own.max_epsilon or own.max_delta)
+        return self.guarantee.is_private or bool(own.max_epsilon or own.max_delta)
 
     def get_privacy_objection(self, manifest: Manifest) -> str | None:
         """Return why nothing may be computed from the notes under `manifest`, or None."""
-        own, enrolment, privacy = self._config, self.enrolment, manifest.training.privacy
+        own, guarantee, privacy = self._config, self.guarantee, manifest.training.privacy
         if not self.has_notes:
             return None
         if self.is_enrolment_lost and not self.has_limits:
             return _describe_missing_enrolment(manifest)
         if not self.requires_privacy:
+            # A private release waits for the budget files anyway.
+            is_decided = privacy.enabled or own.requires_privacy is False
+            if self.budget_read_error and not is_decided:
+                return _describe_unread_budget(self.budget_read_error)
             return None
         if not privacy.enabled:
             return _describe_objection(manifest, "turns privacy off", "requires_privacy = false")
         limits = {
-            "epsilon": own.max_epsilon or enrolment.epsilon,
-            "delta": own.max_delta or enrolment.delta,
+            "epsilon": own.max_epsilon or guarantee.epsilon,
+            "delta": own.max_delta or guarantee.delta,
         }
         for name, limit in limits.items():
             if (value := getattr(privacy, name)) > limit:
                 change = f"sets {name} to {value:g}, above this site's limit of {limit:g}"
                 return _describe_objection(manifest, change, f"max_{name} = {value:g}")
         return None
+
+    def has_accepted(self, manifest: Manifest) -> bool:
+        """Return whether the site's limits are known, and allow the privacy of `manifest`."""
+        is_known = self.has_limits and self.budget_read_error is None
+        return is_known and self.get_privacy_objection(manifest) is None
 
     def get_idle_reason(self) -> str | None:
         """Return why the site has chosen not to train now, or None."""
@@ -99,27 +121,32 @@ class Consent:
 
 def load_enrolment(config: NodeConfig) -> Enrolment:
     """Return the recorded enrolment, or else that of the oldest manifest at the site."""
-    candidates = [read_text_file(Path(config.manifest_file)).encode()]
-    if Path(config.state_directory, DATABASE_NAME).exists():
-        candidates += read_manifests(Path(config.state_directory))[:1]
+    directory = Path(config.state_directory)
+    stored = read_manifests(directory)[:1] if (directory / DATABASE_NAME).exists() else []
+    candidates = [read_text_file(Path(config.manifest_file)).encode(), *stored]
     ca_pem = read_text_file(Path(config.ca_file)).encode()
     manifests = [verify_manifest(signed, ca_pem) for signed in candidates]
     oldest = min(manifests, key=lambda manifest: manifest.serial)
-    genesis_hash, privacy = oldest.genesis.hash.hex(), oldest.training.privacy
-    guarantee = Guarantee(privacy.enabled, privacy.epsilon, privacy.delta)
-    precedes_weakening = oldest.is_privacy_unweakened(config.site_id)
+    genesis_hash, guarantee = oldest.genesis.hash.hex(), get_manifest_guarantee(oldest)
+    includes_first_manifest = oldest.serial == 1
+    # A site without a stored manifest may be a rebuilt one that had enrolled under a later one.
+    is_confirmed = includes_first_manifest and bool(stored)
     if (path := _get_enrolment_path(config)).exists():
         recorded = load_toml(path, Enrolment)
         if recorded.genesis_hash == genesis_hash:
             if recorded.is_confirmed:
                 return recorded
-            guarantee = guarantee.select_stricter(recorded.guarantee)
-            precedes_weakening |= recorded.precedes_weakening
-    if oldest.serial == 1:
+            is_confirmed = False
+            includes_first_manifest |= recorded.includes_first_manifest
+        guarantee = guarantee.select_stricter(recorded.guarantee)
+    if is_confirmed:
         return Enrolment(genesis_hash, *guarantee)
-    return Enrolment(
-        genesis_hash, *guarantee, is_confirmed=False, precedes_weakening=precedes_weakening
-    )
+    return Enrolment(genesis_hash, *guarantee, False, includes_first_manifest)
+
+
+def get_manifest_guarantee(manifest: Manifest) -> Guarantee:
+    privacy = manifest.training.privacy
+    return Guarantee(privacy.enabled, privacy.epsilon, privacy.delta)
 
 
 def record_enrolment(config: NodeConfig) -> Enrolment:
@@ -154,6 +181,13 @@ def _describe_missing_enrolment(manifest: Manifest) -> str:
         f"stricter privacy, so it does not train; to accept manifest {manifest.serial}, set "
         f"{settings} under [participation] in node.toml, or else put back an earlier "
         "privacy-budget.enrolment.toml, and restart the node"
+    )
+
+
+def _describe_unread_budget(cause: str) -> str:
+    return (
+        "the privacy budget files may require privacy, so this site does not train until it has "
+        f"read them, or node.toml sets requires_privacy = false under [participation]: {cause}"
     )
 
 

@@ -7,7 +7,7 @@ from functools import partial
 from parallax_walk.engine.reservations.messages import ProvisionalGuarantee
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError
-from parallax_walk.node.consent import Consent, Enrolment
+from parallax_walk.node.consent import Consent, Enrolment, get_manifest_guarantee
 from parallax_walk.protocol.reservations import Reading
 from parallax_walk.walk.state import decode_walk_state, get_data_position
 
@@ -31,24 +31,26 @@ class EnrolmentBackup:
 
     def _merge_guarantees(self) -> None:
         site, enrolment = self._site, self._consent.enrolment
-        known = site.reservations.own_entry
+        known, manifest = site.reservations.own_entry, site.context.manifest
         if enrolment.is_confirmed and known.guarantee == enrolment.guarantee:
             return
-        if enrolment.is_confirmed:
+        if enrolment.is_confirmed or (known.guarantee and enrolment.includes_first_manifest):
             guarantee = enrolment.guarantee.select_stricter(known.guarantee)
         elif known.guarantee is not None:
             guarantee = known.guarantee
-        elif not site.replica.is_caught_up:
+        elif not site.replica.is_caught_up or manifest.serial < site.replica.anchor.manifest_serial:
             return
         elif (reading := site.reservations.read_reservation()) is None:
             # The other sites may have been restored, and await a recovery.
             self._announce_provisional_guarantee()
             return
-        elif self._has_released(reading) or self._may_have_lost_stricter_entry(reading):
+        elif self._may_have_lost_stricter_entry(reading):
             self._consent.is_enrolment_lost = True
             return
         else:
-            guarantee = enrolment.guarantee.select_stricter(known.provisional_guarantee)
+            # No earlier manifest was stricter than `manifest`, under which the site may have run.
+            guarantee = enrolment.guarantee.select_stricter(get_manifest_guarantee(manifest))
+            guarantee = guarantee.select_stricter(known.provisional_guarantee)
         site.reservations.announce_guarantee(guarantee)
         confirmed = Enrolment(enrolment.genesis_hash, *guarantee)
         if confirmed != enrolment:
@@ -67,13 +69,12 @@ class EnrolmentBackup:
         """Return whether the site may have run under a stricter manifest without a record."""
         context = self._site.context
         site, anchor = context.manifest.sites[context.site], self._site.replica.anchor
-        # The restore before such a recovery may also have erased manifests at the authority.
-        if anchor.lossy_generation > site.joined_generation:
+        if not context.manifest.is_privacy_unweakened(site.site_id):
             return True
-        if context.manifest.is_privacy_unweakened(site.site_id):
+        if self._consent.enrolment.includes_first_manifest:
             return False
-        precedes_weakening = self._consent.enrolment.precedes_weakening
-        return site.move_count > 0 or not (precedes_weakening and reading.has_earlier_entries)
+        # The restore before such a recovery may also have erased manifests at the authority.
+        return anchor.lossy_generation > site.joined_generation or self._has_released(reading)
 
     def _has_released(self, reading: Reading) -> bool:
         if reading.reservation is not None and reading.reservation.is_lower_bound:

@@ -109,6 +109,9 @@ class WorkerEvaluator:
         if (training := self._backup.manifest.training).privacy != manifest.training.privacy:
             # The privacy settings changed during a wait above, and nothing is charged yet.
             return await self._measure_version(replace(manifest, training=training), task)
+        if request.abstention_cause is None:
+            # The budget files may have shown a stricter guarantee during a wait above.
+            request = replace(request, abstention_cause=self._find_abstention_cause(manifest))
         restore_count = self._backup.restore_count
         measurement = await self._client.measure_version(weights, request)
         if measurement.abstention_cause == AbstentionCause.UNREADABLE:
@@ -144,14 +147,17 @@ class WorkerEvaluator:
         self._backup.announce_spending(restore_count, errors.put_nowait)
         return await errors.get()
 
-    def _create_request(self, manifest: Manifest, task: EvaluationTask) -> MeasurementRequest:
-        cause, interval_s = None, manifest.walk.publish_interval_s
+    def _find_abstention_cause(self, manifest: Manifest) -> AbstentionCause | None:
         if not self._consent.has_notes:
-            cause = AbstentionCause.NO_NOTES
-        elif not self._consent.has_limits:
-            cause = AbstentionCause.NO_ENROLMENT
-        elif self._consent.get_privacy_objection(manifest):
-            cause = AbstentionCause.NO_CONSENT
+            return AbstentionCause.NO_NOTES
+        if not self._consent.has_limits:
+            return AbstentionCause.NO_ENROLMENT
+        if self._consent.get_privacy_objection(manifest):
+            return AbstentionCause.NO_CONSENT
+        return None
+
+    def _create_request(self, manifest: Manifest, task: EvaluationTask) -> MeasurementRequest:
+        interval_s = manifest.walk.publish_interval_s
         return MeasurementRequest(
             plan=task.plan,
             version_hash=task.version.weights_hash,
@@ -164,7 +170,7 @@ class WorkerEvaluator:
                 MIN_INTERVAL_SHARE * interval_s, MAX_INTERVAL_SHARE * interval_s - OVERHEAD_S
             ),
             pinned_texts=tuple(decode_note(text.encode()) for text in manifest.evaluation_texts),
-            abstention_cause=cause,
+            abstention_cause=self._find_abstention_cause(manifest),
         )
 
     async def _measure_repetition(

@@ -90,6 +90,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
             site,
             host.clock.start_daemon_job,
             is_legacy_manifest(signed_manifest),
+            consent,
         )
         backup.on_restore = trainer_client.clear_refusal
         host.trainer = WorkerTrainer(
