@@ -10,12 +10,15 @@ from msgspec.structs import replace
 
 from parallax_walk.admin import authority as authority_module
 from parallax_walk.admin import certificates
+from parallax_walk.admin.distribution import check_new_certificates
 from parallax_walk.admin.reconciliation import sign_reconciliation
 from parallax_walk.config.keys import load_certificate, load_private_key
 from parallax_walk.config.loading import load_node_config
+from parallax_walk.config.manifest_certificates import load_site_chain
 from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.config.signed_manifest import sign_manifest, verify_manifest
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.node.certificate_monitor import CertificateMonitor, store_renewed_certificate
 from parallax_walk.overlay.tls import Credentials, extend_identity
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.model_card import verify_export
@@ -115,16 +118,73 @@ def test_site_cannot_pose_as_the_next_ca(authority):
         authority.verify_manifest(sign_manifest(forged, load_private_key(directory / "site.key")))
 
 
-def test_reconciliation_keeps_renewals_and_needs_the_rotated_copy(authorities):
+def test_reconciliation_keeps_renewals(authorities):
     authority, copy = authorities
-    sign_change(authority, "rotate-ca")
+    sign_change(authority, "renew", "--all")
+    other = sign_change(copy, "renew", "s1", "--days", 3000)
+    merged, _ = sign_reconciliation(authority, [other])
+    assert len(merged.certificates) == 8 and other.certificates[0] in merged.certificates
+
+
+def test_reconciliation_needs_the_rotated_copy_and_keeps_its_certificates(authorities):
+    authority, copy = authorities
+    rotated = sign_change(authority, "rotate-ca")
     other = sign_change(copy, "renew", "s1", "--days", 3000)
     with pytest.raises(ConfigurationError, match="rotate-ca"):
         sign_reconciliation(copy, [authority.load_manifest()])
     merged, _ = sign_reconciliation(authority, [other])
-    assert len(merged.certificates) == 8 and other.certificates[0] in merged.certificates
+    assert merged.certificates == rotated.certificates
     _, warnings = sign_reconciliation(authority, [sign_change(copy, "rotate-ca")])
     assert any("each copy rotated the CA" in warning for warning in warnings)
+
+
+def load_site_config(authority, index):
+    return load_node_config(authority.directory.parent / f"sites/s{index}/node.toml")
+
+
+@pytest.mark.parametrize("command", [["renew", "--all"], ["rotate-ca"]])
+def test_certificates_of_a_fast_clock_are_refused_unused_and_replaced(
+    authority, monkeypatch, command
+):
+    first = authority.load_manifest()
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "_BACKDATING", timedelta(days=-29))
+        early = sign_change(authority, *command)
+    with pytest.raises(ConfigurationError, match="correct the clock of the authority"):
+        check_new_certificates(first, early)
+    renewed = sign_change(authority, "renew", "--all", "--days", 900)
+    check_new_certificates(first, renewed)
+    for manifest in (early, renewed):
+        for index in range(2):
+            store_renewed_certificate(load_site_config(authority, index), manifest)
+        assert all(connect_sites(authority, manifest, manifest))
+    path = load_site_config(authority, 0).certificate_file
+    assert load_certificate(path) == load_certificate(authority.get_certificate_file("s0"))
+
+
+def test_renewal_replaces_a_stored_certificate_that_is_not_valid_yet(authority, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "_BACKDATING", timedelta(days=-29))
+        early = sign_change(authority, "renew", "--all")
+    config = load_site_config(authority, 0)
+    shutil.copyfile(authority.get_certificate_file("s0"), config.certificate_file)
+    assert "not valid before" in CertificateMonitor(config, early).get_error()
+    renewed = sign_change(authority, "renew", "--all")
+    assert CertificateMonitor(config, renewed).get_error() is None
+    assert all(connect_sites(authority, renewed, renewed))
+
+
+def test_sites_connect_after_a_restore_to_before_two_rotations(authority):
+    first = authority.load_manifest()
+    for days in (800, 900):
+        rotated = sign_change(authority, "rotate-ca", "--days", days)
+        for index in range(2):
+            store_renewed_certificate(load_site_config(authority, index), rotated)
+    assert all(connect_sites(authority, first, first))
+    path = load_site_config(authority, 0).certificate_file
+    with open(path, "ab") as file:
+        file.write(authority.ca_file.read_bytes())
+    assert load_site_chain(path, first).ca_certificates == rotated.ca_certificates
 
 
 def test_running_and_absent_nodes_follow_a_rotation(tmp_path):

@@ -138,20 +138,26 @@ class Authority:
         self.check_genesis_unsigned()
         self._store_manifest(manifest.serial, sign_manifest(manifest, self.ca_key))
 
-    def sign_successor(self, changed: Manifest, conflicting: Sequence[Manifest] = ()) -> Manifest:
+    def sign_successor(
+        self,
+        changed: Manifest,
+        conflicting: Sequence[Manifest] = (),
+        discarded: Sequence[Manifest] = (),
+    ) -> Manifest:
         """Sign `changed`, an edited copy of the newest manifest, with the next serial.
 
         The result also replaces `conflicting`, which other copies of the authority signed.
+        It ends the conflicts with `discarded`, although a node that has one of them may refuse it.
         """
         newest = self.load_manifest()
-        parents = [changed, *conflicting]
+        parents = [changed, *conflicting, *discarded]
         if not newest.ancestors:
             archived = [path.read_bytes() for path in self._list_manifest_files()]
             parents += map(self.verify_manifest, archived)
         ancestors = {item for parent in parents for item in (*parent.ancestors, parent.identifier)}
-        serial = max(parent.serial for parent in (changed, *conflicting)) + 1
+        serial = max(parent.serial for parent in (changed, *conflicting, *discarded)) + 1
         first = self.verify_manifest(self._list_manifest_files()[0].read_bytes())
-        site_ids = list_unweakened_site_ids([newest, *conflicting], changed)
+        site_ids = list_unweakened_site_ids([newest, *conflicting, *discarded], changed)
         if self._may_lack_manifests():
             # A lost manifest may have weakened the privacy of every site that existed by then.
             earlier_ids = {site.site_id for site in newest.sites}

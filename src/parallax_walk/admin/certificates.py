@@ -47,11 +47,14 @@ def create_ca_certificate(ca_key: Ed25519PrivateKey) -> x509.Certificate:
 def create_successor_certificate(
     new_key: Ed25519PublicKey, ca_key: Ed25519PrivateKey, ca_certificate: x509.Certificate
 ) -> x509.Certificate:
-    """It keeps the CA's name, because only then does a root of path length 0 admit it."""
-    name = ca_certificate.subject
+    """It keeps the CA's name, because only then does a root of path length 0 admit it.
+
+    It also keeps the start of the validity, because no renewal could repair one in the future.
+    """
+    name, start = ca_certificate.subject, ca_certificate.not_valid_before_utc
     issuer_key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(ca_key.public_key())
     return (
-        _create_builder(name, name, new_key, CA_VALIDITY, is_ca=True)
+        _create_builder(name, name, new_key, CA_VALIDITY, is_ca=True, start=start)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(issuer_key_id, critical=False)
         .sign(ca_key, None)
@@ -139,6 +142,7 @@ def _create_builder(
     public_key: Ed25519PublicKey,
     validity: timedelta,
     is_ca: bool,
+    start: datetime | None = None,
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     key_usage = x509.KeyUsage(
@@ -158,7 +162,7 @@ def _create_builder(
         .issuer_name(issuer)
         .public_key(public_key)
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - _BACKDATING)
+        .not_valid_before(start or now - _BACKDATING)
         .not_valid_after(now + validity)
         .add_extension(key_usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)

@@ -3,10 +3,13 @@
 import time
 from bisect import bisect_left
 from contextlib import suppress
+from datetime import UTC, datetime
 
 import msgspec
+from cryptography import x509
 
 from parallax_walk.admin.topology import list_disconnected_sites
+from parallax_walk.config.keys import get_common_name
 from parallax_walk.config.manifest import Manifest, Rollback
 from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.config.recovery_histories import get_active_order
@@ -105,7 +108,9 @@ def has_newer_weights(plan: RecoveryPlan, manifest: Manifest) -> bool:
             "--force at any node"
         )
     is_newer = record.recovery.source_step >= signed.recovery.source_step
-    return bool(signed.recovery.loss) and is_newer and record.weights_hash != signed.weights_hash
+    # A plan of `--first-start` declares no loss, and has no proof of that.
+    may_have_lost = bool(signed.recovery.loss) or signed.parent_hash == manifest.genesis.hash
+    return may_have_lost and is_newer and record.weights_hash != signed.weights_hash
 
 
 def _has_other_history(record: Record, signed: Record) -> bool:
@@ -149,11 +154,24 @@ def push_manifest(client: Client, signed: bytes, force: bool = False) -> Manifes
                     f"{manifest.serial}; run `parallax recover` again to replace it, or pass "
                     "--force to abandon them"
                 )
+            check_new_certificates(current, manifest)
             check_node_admitted(current, manifest, client.get_status().site_id)
             check_rollback_target(current, manifest, client.list_versions())
             check_push_safety(current, manifest, client.get_status(), client.list_sites())
         client.install_manifest(signed)
     return manifest
+
+
+def check_new_certificates(current: Manifest, manifest: Manifest) -> None:
+    """Raise ConfigurationError if `manifest` brings a certificate that is not valid yet."""
+    for encoding in sorted(set(manifest.certificates).difference(current.certificates)):
+        certificate = x509.load_der_x509_certificate(encoding)
+        if (start := certificate.not_valid_before_utc) > datetime.now(UTC):
+            raise ConfigurationError(
+                f"the certificate of {get_common_name(certificate)} in manifest {manifest.serial} "
+                f"is not valid before {start:%Y-%m-%d}; correct the clock of the authority, run "
+                "`parallax consortium renew` again and push that, or correct this machine's clock"
+            )
 
 
 def check_node_admitted(current: Manifest, manifest: Manifest, site_id: str) -> None:

@@ -30,7 +30,7 @@ from parallax_walk.config.keys import (
 )
 from parallax_walk.config.loading import load_node_config, read_text_file
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.manifest_certificates import select_certificate
+from parallax_walk.config.manifest_certificates import load_site_chain
 from parallax_walk.config.manifest_lineage import (
     describe_conflict,
     is_descendant,
@@ -396,9 +396,9 @@ def _check_training(config: NodeConfig, manifest: Manifest) -> Check | str:
 
 def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Check | str:
     key = load_private_key(config.key_file).public_key()
-    certificate = select_certificate(load_certificate(config.certificate_file), manifest)
+    certificate, successors = load_site_chain(config.certificate_file, manifest)
     serial = get_certificate_serial(certificate)
-    ca_chain = verify_ca_chain(load_certificate(config.ca_file), manifest.ca_certificates)
+    ca_chain = verify_ca_chain(load_certificate(config.ca_file), successors)
     if not is_issued_by(certificate, ca_chain):
         raise _CheckError(f"{config.ca_file} did not issue {serial}", RENEWAL_FIX)
     if get_common_name(certificate) != config.site_id:

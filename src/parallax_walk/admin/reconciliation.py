@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 import msgspec
 from msgspec.structs import replace
 
+from parallax_walk.admin import RetiredKeyAction
 from parallax_walk.admin.authority import Authority
 from parallax_walk.admin.change_validation import check_manifest
 from parallax_walk.admin.changes import format_assignments, get_settings, revoke_certificates
@@ -14,25 +15,34 @@ from parallax_walk.admin.membership_merge import (
     merge_links,
     merge_sites,
 )
+from parallax_walk.admin.retired_manifests import describe_changes, retire_added_indexes
 from parallax_walk.admin.runs import merge_runs
 from parallax_walk.admin.versions import merge_version_orders
 from parallax_walk.config.manifest import Manifest, RecoveryHistory, Rollback
-from parallax_walk.config.manifest_certificates import has_other_ca, merge_certificates
-from parallax_walk.config.manifest_lineage import is_descendant
+from parallax_walk.config.manifest_certificates import (
+    has_other_ca,
+    is_signer_retired,
+    merge_certificates,
+)
+from parallax_walk.config.manifest_lineage import check_successor, is_descendant
 from parallax_walk.config.recovery_histories import set_histories
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Record
 
 
 def sign_reconciliation(
-    authority: Authority, others: Sequence[Manifest], newest_record: Record | None = None
+    authority: Authority,
+    others: Sequence[Manifest],
+    newest_record: Record | None = None,
+    retired_key_action: RetiredKeyAction | None = None,
 ) -> tuple[Manifest, list[str]]:
     """Sign a descendant of `others`. Return it, and a warning for each change that it undoes.
 
     Pass `newest_record` only if `others` are all manifests of a node that reaches every member,
     and its ledger up to that record never restored the target of this directory's order.
+    Without `retired_key_action`, a change that only a retired CA key has signed is an error.
     """
-    merged = authority.load_manifest()
+    kept = merged = authority.load_manifest()
     conflicting = [
         other
         for other in sorted(others, key=lambda manifest: manifest.serial)
@@ -47,11 +57,17 @@ def sign_reconciliation(
     if newest_record is not None and len(conflicting) == len(others):
         new_serial = _choose_order_serial(authority, others, newest_record)
     warnings: list[str] = []
+    retired = [item for item in conflicting if is_signer_retired(item, merged)]
+    if retired_key_action is None:
+        _check_no_retired_changes(authority, retired)
+    discarded = retired if retired_key_action is RetiredKeyAction.DISCARD else []
+    conflicting = [item for item in conflicting if item not in discarded]
     for incoming in conflicting:
         kept, base = merged, authority.find_ancestor(incoming)
         revoked_ids = {*_list_revoked_ids(authority, kept), *_list_revoked_ids(authority, incoming)}
         # A copy that is merely out of date has no changes of its own to keep.
-        if is_descendant(incoming, kept) and kept in (base, *conflicting):
+        is_ahead = is_descendant(incoming, kept) and incoming not in retired
+        if is_ahead and kept in (base, *conflicting):
             merged = incoming
         else:
             merged = merge_manifests(kept, incoming, base)
@@ -100,11 +116,46 @@ def sign_reconciliation(
     warnings += [
         warning for incoming in conflicting for warning in _describe_undone(merged, incoming)
     ]
+    for item in discarded:
+        merged = retire_added_indexes(merged, item)
+    warnings += (_describe_discarded(merged, item) for item in discarded)
     # The settings were checked when one of the copies signed them.
     warnings += check_manifest(
         replace(kept, **msgspec.structs.asdict(get_settings(merged))), merged
     )
-    return authority.sign_successor(merged, conflicting), list(dict.fromkeys(warnings))
+    return authority.sign_successor(merged, conflicting, discarded), list(dict.fromkeys(warnings))
+
+
+def _check_no_retired_changes(authority: Authority, retired: Sequence[Manifest]) -> None:
+    kept = authority.load_manifest()
+    for other in retired:
+        base = authority.find_ancestor(other)
+        merged = merge_manifests(kept, other, base)
+        merged = replace(merged, rollback=_merge_orders(kept, other, base, merged, None))
+        # The withdrawal of this copy's order is the safe result of any conflict.
+        merged = replace(merged, rollback=merged.rollback or kept.rollback)
+        if changes := list(describe_changes(kept, merged)):
+            raise ConfigurationError(
+                f"manifest {other.identifier} is signed by a CA key that this copy has replaced "
+                f"with `rotate-ca`, and it {', '.join(changes)}. Nothing was signed. If you made "
+                "these changes yourself, pass --retired-key accept. Otherwise the old key is in "
+                "other hands: pass --retired-key discard"
+            )
+
+
+def _describe_discarded(merged: Manifest, discarded: Manifest) -> str:
+    warning = f"every change of manifest {discarded.identifier} is discarded"
+    serial = max(merged.serial, discarded.serial) + 1
+    successor = replace(merged, serial=serial, ancestors=(discarded.identifier,))
+    try:
+        check_successor(discarded, successor)
+    except ConfigurationError:
+        warning += (
+            ", so a site that has installed it refuses this one; once the walk runs at the other "
+            "sites, copy that site's state directory, and give it the new manifest.json, its "
+            "certificate and an empty state directory"
+        )
+    return warning
 
 
 def _list_revoked_ids(authority: Authority, manifest: Manifest | None) -> set[str]:
@@ -256,7 +307,7 @@ def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = 
         generation=generation,
         protocol_level=max(kept.protocol_level, incoming.protocol_level),
     )
-    others = () if has_other_ca(kept, incoming) else incoming.certificates
+    others = () if is_signer_retired(incoming, kept) else incoming.certificates
     merged = replace(merged, certificates=merge_certificates(merged, others))
     return set_histories(merge_version_orders(merged, incoming, base), histories)
 

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from parallax_walk.admin import RetiredKeyAction
 from parallax_walk.cli.admin_options import (
     DEFAULT_AUTHORITY_DIRECTORY,
     AuthorityOption,
@@ -24,6 +25,14 @@ def reconcile_manifests(
     manifest_files: Annotated[
         list[Path] | None,
         typer.Argument(help="The other copies' manifest.json.", show_default="asks the node"),
+    ] = None,
+    retired_key_action: Annotated[
+        RetiredKeyAction | None,
+        typer.Option(
+            "--retired-key",
+            help="What to do with changes that only a CA key from before `rotate-ca` has signed.",
+            show_default="list them, and sign nothing",
+        ),
     ] = None,
     urls: UrlOption = None,
     api_key: ApiKeyOption = None,
@@ -46,7 +55,7 @@ def reconcile_manifests(
             else:
                 signed_manifests, newest_record = collect_manifests(client, order)
     others = [authority.verify_manifest(signed) for signed in signed_manifests]
-    manifest, warnings = sign_reconciliation(authority, others, newest_record)
+    manifest, warnings = sign_reconciliation(authority, others, newest_record, retired_key_action)
     print_result(
         as_json,
         {"serial": manifest.serial, "warnings": warnings},

@@ -48,8 +48,13 @@ def _is_private_group(group_id: int) -> bool:
 
 
 def load_certificate(path: Path | str) -> x509.Certificate:
+    return load_certificate_chain(path)[0]
+
+
+def load_certificate_chain(path: Path | str) -> list[x509.Certificate]:
+    """Return the certificates in the order of the file, in which each precedes its issuer."""
     try:
-        return x509.load_pem_x509_certificate(read_text_file(Path(path)).encode())
+        return x509.load_pem_x509_certificates(read_text_file(Path(path)).encode())
     except ValueError:
         raise ConfigurationError(f"{path} is not a PEM certificate") from None
 

@@ -6,6 +6,7 @@ journal/manifest-lineage.md.
 """
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.manifest_certificates import is_signer_retired
 from parallax_walk.errors import ConfigurationError
 
 
@@ -68,9 +69,9 @@ def check_successor(old: Manifest, new: Manifest) -> None:
         raise ConfigurationError(
             f"manifest generation {new.generation} is below the current generation {old.generation}"
         )
-    if new.ca_certificates[: len(old.ca_certificates)] != old.ca_certificates:
+    if is_signer_retired(new, old):
         raise ConfigurationError(
-            f"manifest {old.serial} has replaced the CA key that signs manifest {new.serial}; sign "
+            f"a rotation has replaced the CA key that signs manifest {new.serial}; sign "
             "in the copy of the authority directory that ran `parallax consortium rotate-ca`"
         )
     if new.protocol_level < old.protocol_level:

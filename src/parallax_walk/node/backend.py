@@ -8,8 +8,9 @@ from typing import Any, TypeVar
 import msgspec
 
 from parallax_walk.adapter.weights import Weights
-from parallax_walk.config.keys import load_certificate, load_private_key
+from parallax_walk.config.keys import load_private_key
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.manifest_certificates import load_site_chain
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.engine import reporting, timeouts
 from parallax_walk.engine.disk_queue import DiskBusyError
@@ -167,12 +168,13 @@ class SiteBackend:
     def load_credentials(self) -> SiteCredentials:
         key_file, certificate_file = self._config.key_file, self._config.certificate_file
         try:
-            key, certificate = load_private_key(key_file), load_certificate(certificate_file)
+            key = load_private_key(key_file)
+            certificate, ca_certificates = load_site_chain(certificate_file, self.get_manifest())
         except ConfigurationError as error:
             raise StorageError(f"cannot sign the model card: {error}") from None
         if certificate.public_key() != key.public_key():
             raise StorageError(f"cannot sign the model card: {certificate_file} is for another key")
-        return SiteCredentials(key, certificate, self.get_manifest().ca_certificates)
+        return SiteCredentials(key, certificate, ca_certificates)
 
     async def store_weights(self, weights: Weights) -> None:
         site = self._site

@@ -8,14 +8,12 @@ from datetime import datetime
 from pathlib import Path
 
 from parallax_walk.config.keys import (
-    encode_certificate,
     get_certificate_serial,
     get_common_name,
     get_public_key,
-    load_certificate,
 )
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.manifest_certificates import select_certificate
+from parallax_walk.config.manifest_certificates import load_site_chain
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.overlay.tls import Credentials
@@ -70,6 +68,12 @@ class CertificateMonitor:
         return f"this site's key was replaced; {NEW_KEY_FIX}" if is_replaced else None
 
     def get_error(self) -> str | None:
+        start = self.credentials.certificate.not_valid_before_utc
+        if time.time() < start.timestamp():
+            return (
+                f"the site's certificate is not valid before {start:%Y-%m-%d}; correct the clock "
+                f"of this machine, or else that of the authority, and {RENEWAL_FIX}"
+            )
         expiry, name, fix = self.get_expiry()
         is_expired = time.time() > expiry.timestamp()
         return f"{name} expired on {expiry:%Y-%m-%d}; {fix}" if is_expired else None
@@ -79,8 +83,7 @@ def store_renewed_certificate(config: NodeConfig, manifest: Manifest) -> None:
     """Update `certificate_file`, which a site needs once it has lost the stored manifest."""
     path = Path(config.certificate_file).resolve()
     try:
-        stored = load_certificate(path)
-        if (renewed := select_certificate(stored, manifest)) != stored:
-            write_file(path, encode_certificate(renewed))
+        if (renewed := load_site_chain(path, manifest)) != load_site_chain(path):
+            write_file(path, renewed.encode_pem())
     except (OSError, ConfigurationError) as error:
         logger.warning("certificate_not_stored", extra={"fields": {"cause": str(error)}})

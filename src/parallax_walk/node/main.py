@@ -13,6 +13,7 @@ from pathlib import Path
 
 import uvloop
 
+from parallax_walk.config.manifest_certificates import load_site_chain
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import is_legacy_manifest
 from parallax_walk.engine import events, timeouts
@@ -81,6 +82,8 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         site = SiteEngine(host, config.site_id, signed_manifest, config.retained_version_count)
         host.is_log_site = lambda: site.replica.is_acceptor_site or site.diff_log.is_following
         manifest = site.context.manifest
+        chain = load_site_chain(config.certificate_file)
+        site.manifests.known_ca_certificates = chain.ca_certificates
         create_runtime_directory()
         config = add_budget_copies(config, manifest.genesis.hash)
         consent = Consent(config, record_enrolment(config))

@@ -16,7 +16,7 @@ from parallax_walk.config.keys import (
     load_certificate,
 )
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.manifest_certificates import find_certificate, select_certificate
+from parallax_walk.config.manifest_certificates import find_certificate, load_site_chain
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.reloading import ReloadedValue
 from parallax_walk.errors import ConfigurationError, ParallaxError
@@ -176,12 +176,11 @@ class Credentials:
     def _load_credentials(self) -> _LoadedCredentials:
         (certificate_file, _, ca_file), manifest = self._paths, self._manifest
         try:
-            certificate = select_certificate(load_certificate(certificate_file), manifest)
-            successors = manifest.ca_certificates if manifest else ()
-            ca_chain = verify_ca_chain(load_certificate(ca_file), successors)
+            chain = load_site_chain(certificate_file, manifest)
+            ca_chain = verify_ca_chain(load_certificate(ca_file), chain.ca_certificates)
             # `ssl` loads a chain only from a file, and the site's directory may be read-only.
             with open(os.memfd_create("certificates"), "wb", buffering=0) as file:
-                file.write(b"".join(map(encode_certificate, (certificate, *ca_chain[:0:-1]))))
+                file.write(chain.encode_pem())
                 path = f"/proc/self/fd/{file.fileno()}"
                 contexts = {x: self._create_context(x, path, ca_chain) for x in (False, True)}
         except (OSError, ConfigurationError) as error:
@@ -190,7 +189,7 @@ class Credentials:
                     *self._paths, error
                 )
             ) from error
-        return _LoadedCredentials(contexts, certificate, ca_chain)
+        return _LoadedCredentials(contexts, chain.certificate, ca_chain)
 
     def _create_context(
         self, server_side: bool, chain_file: str, ca_chain: list[x509.Certificate]
