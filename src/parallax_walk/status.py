@@ -196,3 +196,5 @@ class NodeStatus(msgspec.Struct, frozen=True):
     # The number of the newest record's run, or None until this site has its manifest.
     run: int | None = 1
     base_model: str | None = None
+    # Why `recover --first-start` is refused, or None if nothing shows that the walk has run.
+    first_start_objection: str | None = None

@@ -32,6 +32,7 @@ class FakeNode:
         self.reachable_sites = self.fenced_sites = tuple(range(7))
         self.has_trainer = True
         self.step = 1
+        self.first_start_objection = None
         self.surviving_step = 4
         self.walk_state_hash = b"started"
 
@@ -56,6 +57,7 @@ class FakeNode:
             member_count=sum(not site.removed for site in self.manifest.sites),
             reachable_count=len(self.reachable_sites),
             committed_manifest_serial=1,
+            first_start_objection=self.first_start_objection,
         )
 
     def list_sites(self):
@@ -178,6 +180,13 @@ def test_recovery_before_the_first_start_succeeds_without_trainers(node):
         result = node.run_recover("--yes")
         assert (result.exit_code, json.loads(result.stdout)["generation"]) == (0, 1)
         assert "declare its spending" in result.stderr
+
+
+def test_first_start_signs_nothing_if_a_site_lost_state(node):
+    node.step, node.first_start_objection = 0, "s2 lost state"
+    with pytest.raises(RecoveryError, match="--first-start does not apply: s2 lost state"):
+        node.run_recover("--first-start", "--yes", "--force")
+    assert node.authority.load_manifest().serial == 1
 
 
 def test_plan_that_was_signed_and_not_pushed_is_pushed_after_a_question(node):

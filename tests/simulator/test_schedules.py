@@ -98,8 +98,5 @@ def test_site_that_is_added_right_after_a_removal_stalls_no_small_consortium():
     assert run_schedule(draw_schedule(310_596)).violation is None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the status also advises `parallax recover`"
-)
 def test_first_start_that_needs_only_an_absent_acceptor_asks_only_for_that():
     assert run_schedule(draw_schedule(310_677)).violation is None

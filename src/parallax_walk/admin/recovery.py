@@ -94,6 +94,17 @@ def check_walk_stopped(client: Client, observation_s: float) -> None:
         raise RecoveryError(message)
 
 
+def check_first_start(client: Client) -> None:
+    """Raise RecoveryError on any sign that the walk has run."""
+    status = client.get_status()
+    objection = f"the walk is at step {status.step}" if status.step else None
+    if objection := objection or status.first_start_objection:
+        raise RecoveryError(
+            f"--first-start does not apply: {objection}; start the absent sites, which may hold "
+            "saved updates, and follow `parallax status`"
+        )
+
+
 def get_signed_plan(manifest: Manifest) -> RecoveryPlan | None:
     """Return the plan of the newest generation that `manifest` has started."""
     if manifest.recovery is None:
@@ -194,6 +205,7 @@ def create_plan_request(
         )
     plan = client.plan_recovery()
     if is_first_start:
+        check_first_start(client)
         plan = replace(
             plan,
             entry=create_first_start_entry(plan.entry, manifest.genesis),

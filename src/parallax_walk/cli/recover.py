@@ -1,5 +1,6 @@
 """`parallax recover`: restart the walk after losses beyond the fault model."""
 
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -56,7 +57,7 @@ def recover_walk(
         typer.Option(
             "--first-start",
             help="Start a new consortium without its absent members. It states that the walk has "
-            "never run, which the disks of rebooted sites cannot show.",
+            "never run, and is refused if a site has lost state or spent privacy budget.",
         ),
     ] = False,
     is_confirmed: YesOption = False,
@@ -83,10 +84,7 @@ def recover_walk(
 
     authority = None if request_file else open_authority(authority_directory)
     with create_client(urls, api_key, ca_file) as client:
-        if is_first_start and (step := client.get_status().step):
-            raise recovery.RecoveryError(
-                f"--first-start does not apply: the walk is at step {step}"
-            )
+        check_preconditions = partial(_check_preconditions, client, force, is_first_start)
         if authority is None:
             assert request_file is not None
             manifest = distribution.fetch_manifest(client)
@@ -95,7 +93,7 @@ def recover_walk(
                     f"both phases of generation {manifest.generation} are signed and pushed; "
                     "`parallax status` shows what the walk waits for"
                 )
-            _check_preconditions(client, force, observation_s)
+            check_preconditions(observation_s)
             request = recovery.create_request(client, timeout_s, is_first_start)
             write_file(request_file, msgspec.json.encode(request))
             print_result(
@@ -122,7 +120,7 @@ def recover_walk(
                     recovery.check_signed_plan_current(client, manifest)
                 distribution.push_manifest(client, authority.read_signed_manifest(), force=True)
         else:
-            _check_preconditions(client, force, observation_s)
+            check_preconditions(observation_s)
 
             def check_request(request: "RecoveryRequest") -> "RecoveryRequest":
                 if not are_absent_sites_stopped:
@@ -140,7 +138,7 @@ def recover_walk(
                 _confirm_request(request, is_confirmed, notice)
                 if not is_confirmed:
                     latest = recovery.create_fence_request(client, manifest)
-                    _check_preconditions(client, force, 0 if latest == request else observation_s)
+                    check_preconditions(0 if latest == request else observation_s)
                     check_request(latest)
                 sign_and_push(request)
             request, notice = (
@@ -238,12 +236,19 @@ def sign_recovery(
     )
 
 
-def _check_preconditions(client: "Client", force: bool, observation_s: float) -> None:
+def _check_preconditions(
+    client: "Client", force: bool, is_first_start: bool, observation_s: float
+) -> None:
     from parallax_walk.admin import distribution, recovery
 
+    if is_first_start:
+        recovery.check_first_start(client)
     recovery.check_majority_reachable(client)
     if not force and not distribution.is_recovery_pending(distribution.fetch_manifest(client)):
         recovery.check_walk_stopped(client, observation_s)
+        if is_first_start:
+            # Sites may have returned during the observation.
+            recovery.check_first_start(client)
 
 
 def _get_signed_request(manifest: "Manifest") -> "RecoveryRequest":

@@ -27,6 +27,16 @@ def get_lossy_generation(manifest: Manifest) -> int:
     return max(generations, default=0)
 
 
+def drops_saves_unannounced(manifest: Manifest, witnessed: Record) -> bool:
+    """Return whether a recovery abandons `witnessed`, and none since has declared a loss."""
+    if manifest.conflicting_recoveries or get_lossy_generation(manifest) > witnessed.generation:
+        return False
+    return witnessed.total_update_count > 0 and any(
+        generation > witnessed.generation and slot <= witnessed.slot
+        for generation, slot in manifest.recovery_positions
+    )
+
+
 def get_legacy_generation(manifest: Manifest) -> int:
     """Return the generation of the newest recovery by a release before 0.5.0, or 0."""
     records = (history.entry.record for history in manifest.recovery_histories)

@@ -50,8 +50,11 @@ class Context:
         self.is_idle = False
         # Set while the trainer works on this site's next visit, or has finished it.
         self.has_early_visit = False
-        # Set while this site holds manifests of two histories. It then neither votes nor serves.
+        # Set while this site holds manifests of two histories, or saves that a recovery has
+        # dropped unannounced. It then neither votes nor serves.
         self.manifest_conflict: str | None = None
+        # Whether the site's budget files show releases, and a start in this consortium.
+        self.has_spent_budget = False
         # The newest batch of reservations that a record may name, followed by its ancestors.
         self.announced_batch_ids: tuple[int, ...] = ()
         self._last_id = host.boot_id

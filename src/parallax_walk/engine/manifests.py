@@ -5,6 +5,7 @@ from collections.abc import Callable
 import msgspec
 
 from parallax_walk.config.manifest import Manifest, ManifestIdentifier
+from parallax_walk.config.manifest_certificates import select_ca_chain
 from parallax_walk.config.manifest_lineage import (
     check_successor,
     describe_conflict,
@@ -12,7 +13,7 @@ from parallax_walk.config.manifest_lineage import (
     is_descendant,
     select_start_manifest,
 )
-from parallax_walk.config.recovery_histories import select_history
+from parallax_walk.config.recovery_histories import drops_saves_unannounced, select_history
 from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
@@ -43,6 +44,11 @@ class ManifestKeeper:
         self._offered_at: dict[int, float] = {}
         self._listeners: list[Callable[[Manifest], None]] = []
         self.signed_manifest = signed_manifest
+        # Set while this site keeps saved updates that the manifest's recovery has dropped.
+        self.save_loss_alarm: str | None = None
+        # The CA's successors that the site knows from another file than its manifests.
+        self.known_ca_certificates: tuple[bytes, ...] = ()
+        self._set_manifest(context.manifest)
         stored = context.host.disk.store.read_value(CONFLICTING_MANIFESTS_KEY)
         signed_manifests = msgspec.msgpack.decode(stored, type=list[bytes]) if stored else []
         # By their signed form.
@@ -73,7 +79,7 @@ class ManifestKeeper:
         """Adopt and spread an operator's manifest, or raise ConfigurationError."""
         manifest = self._context.host.signer.verify_manifest(signed_manifest)
         if manifest.identifier != self._context.manifest.identifier:
-            check_successor(self._context.manifest, manifest)
+            self._check_successor(manifest)
             self._adopt_manifest(manifest, signed_manifest)
 
     def receive_unlinked_manifest(self, signed_manifest: bytes) -> None:
@@ -126,10 +132,34 @@ class ManifestKeeper:
             if manifest.genesis == current.genesis and has_diverged(current, manifest):
                 self._add_conflicting_manifest(manifest, signed_manifest)
             elif manifest.serial > current.serial:
-                check_successor(current, manifest)
+                self._check_successor(manifest)
                 self._adopt_manifest(manifest, signed_manifest)
         except ConfigurationError as error:
             raise InvalidMessageError(str(error)) from error
+
+    def _check_successor(self, manifest: Manifest) -> None:
+        current, known = self._context.manifest, self.known_ca_certificates
+        if select_ca_chain(current.ca_certificates, known) != current.ca_certificates:
+            current = msgspec.structs.replace(current, ca_certificates=known)
+        check_successor(current, manifest)
+
+    def _set_manifest(self, manifest: Manifest) -> None:
+        """A site that keeps dropped saves sees the recovery as fenced, and never as started."""
+        context, witnessed = self._context, self._replica.state.witnessed
+        alarm = None
+        if drops_saves_unannounced(manifest, witnessed):
+            alarm = (
+                f"this site holds saved updates up to step {witnessed.step}, which a recovery has "
+                "dropped without declaring a loss; it keeps them, and takes no part in the walk; "
+                'see "A recovery dropped saved updates" in docs/recovery.md'
+            )
+            manifest = msgspec.structs.replace(
+                manifest, recovery=None, earlier_recovery_positions=()
+            )
+            if self.save_loss_alarm is None:
+                context.log_event(events.ForkDetected(alarm))
+        self.save_loss_alarm = alarm
+        context.set_manifest(manifest)
 
     def _add_conflicting_manifest(self, manifest: Manifest, signed_manifest: bytes) -> None:
         if manifest.identifier in self.identifiers:
@@ -142,7 +172,7 @@ class ManifestKeeper:
 
     def _adopt_manifest(self, manifest: Manifest, signed_manifest: bytes) -> None:
         context = self._context
-        context.set_manifest(manifest)
+        self._set_manifest(manifest)
         self.signed_manifest = signed_manifest
         context.log_event(events.ManifestInstalled(serial=manifest.serial))
         self._update_conflict()
@@ -156,6 +186,7 @@ class ManifestKeeper:
 
     def _update_conflict(self) -> None:
         if not self.conflicting_manifests:
+            self._context.manifest_conflict = self.save_loss_alarm
             return
         context, items = self._context, self.conflicting_manifests.items()
         self.conflicting_manifests = {
@@ -168,7 +199,7 @@ class ManifestKeeper:
         cause = None if other is None else describe_conflict(context.manifest, other)
         if cause is not None and cause != context.manifest_conflict:
             context.log_event(events.ManifestConflictDetected(cause))
-        context.manifest_conflict = cause
+        context.manifest_conflict = cause or self.save_loss_alarm
 
 
 def load_newest_manifest(host: Host, configured: bytes) -> tuple[Manifest, bytes]:

@@ -63,6 +63,8 @@ def get_pause(
     upgrades = context.upgrades
     if upgrades.is_left_behind or (upgrades.is_outdated and not replica.is_active):
         return Pause(PauseCause.OUTDATED_RELEASE, str(upgrades.describe_outdated_release()))
+    if site.manifests.save_loss_alarm is not None:
+        return Pause(PauseCause.FORK, site.manifests.save_loss_alarm)
     if context.manifest_conflict is not None:
         return Pause(PauseCause.MANIFEST_CONFLICT, context.manifest_conflict)
     if manifest.generation > replica.anchor.generation:

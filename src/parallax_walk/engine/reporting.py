@@ -1,6 +1,7 @@
 """Describing a site's state for operators."""
 
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.first_start import find_first_start_objection
 from parallax_walk.engine.pacing import describe_pace
 from parallax_walk.engine.pauses import get_pause
 from parallax_walk.engine.site import SiteEngine
@@ -58,11 +59,11 @@ def get_node_status(
         lookahead_depth=schedule.depth if schedule.has_lookahead else None,
         depth_level=schedule.record.depth_level,
         evaluation_error=site.publisher.evaluations.error,
-        has_manifest_conflict=context.manifest_conflict is not None,
+        has_manifest_conflict=bool(site.manifests.conflicting_manifests),
         voter_id=context.voter.voter_id,
         committed_manifest_serial=anchor.manifest_serial,
         walk_time_ms=anchor.walk_time_ms,
-        has_fork=replica.state.fork is not None,
+        has_fork=replica.state.fork is not None or site.manifests.save_loss_alarm is not None,
         faulty_sites=_get_site_ids(context, sorted(faulty_sites & view.members)),
         pause_cause=pause.cause if pause else None,
         required_site_count=pause.site_count if pause else 0,
@@ -73,6 +74,7 @@ def get_node_status(
         release_error=context.upgrades.describe_outdated_release(),
         run=context.manifest.get_run_number(anchor.run),
         base_model=run.model.name if run else None,
+        first_start_objection=find_first_start_objection(context, replica.anchor),
     )
 
 

@@ -4,6 +4,8 @@ from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.first_start import MAX_NAMED_SITE_COUNT, find_first_start_objection
+from parallax_walk.overlay.topology import decode_extensions
 from parallax_walk.protocol import quorums
 from parallax_walk.protocol.candidate import get_blocking_count
 from parallax_walk.protocol.records import Kind, get_quorum_size
@@ -11,7 +13,6 @@ from parallax_walk.protocol.replacement import needs_every_member
 from parallax_walk.protocol.state import ReplicaState
 from parallax_walk.status import PauseCause
 
-MAX_NAMED_SITE_COUNT = 10
 REMOVAL_EVENT = "a required site was removed"
 
 
@@ -128,13 +129,15 @@ class _Census:
             count = self._count_missing(quorums.get_replacement_quorum_size, self._witnesses)
             size = quorums.get_replacement_quorum_size(len(self._memberships[-1]))
             reason = f"{size} sites that have their state must answer to replace the acceptors"
+            if count > len(self._absent) and self._can_replace_with_every_member():
+                count = len(self._absent)
+                reason = "every site must answer to replace the acceptors, as many have not run yet"
         member_count = len(self._context.topology.get_view().members)
         answer_count = member_count - len(self._absent)
         count = max(count, quorums.get_replacement_quorum_size(member_count) - answer_count)
         reason += f"; {count} more must answer" if count else ", and are being asked"
         if count and anchor.is_founding:
-            option = " --first-start" if anchor.kind is Kind.GENESIS else ""
-            reason += f"; to start without them, run `parallax recover{option}`"
+            reason += self._advise_founding_start()
         if anchor.precedes_witnessing:
             acceptors = frozenset(dict(anchor.child_acceptors))
             missing_count = get_blocking_count(anchor.child_acceptors) - len(
@@ -146,6 +149,27 @@ class _Census:
                     PauseCause.NO_EVIDENCE, reason, acceptors & self._absent, missing_count, count
                 )
         return self._create_shortfall(PauseCause.NO_EVIDENCE, reason, count)
+
+    def _can_replace_with_every_member(self) -> bool:
+        """If all members answer, enrolled disks that have never rejoined count like intact ones."""
+        known = self._context.topology.advertisements
+        restored = {site for site in self._lost if decode_extensions(known[site]).may_have_run}
+        possible_sites = self._witnesses | self._absent | self._lost
+        return (
+            restored.isdisjoint(dict(self._state.anchor.child_acceptors))
+            and all(members <= possible_sites for members in self._memberships)
+            and quorums.has_replacement_quorum(self._memberships, possible_sites - restored)
+        )
+
+    def _advise_founding_start(self) -> str:
+        anchor = self._state.anchor
+        if (objection := find_first_start_objection(self._context, anchor)) is None:
+            return "; to start without them, run `parallax recover --first-start`"
+        cause = f"{objection}, so " if anchor.kind is Kind.GENESIS else ""
+        return (
+            f"; {cause}the absent sites may hold saved updates: start them, and run "
+            "`parallax recover` only if they are gone for good"
+        )
 
     def _count_missing(self, get_size: Callable[[int], int], sites: frozenset[int]) -> int:
         return max(0, *(get_size(len(item)) - len(item & sites) for item in self._memberships))

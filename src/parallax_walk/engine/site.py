@@ -56,6 +56,7 @@ from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.inputs import ReceiveProposal
+from parallax_walk.protocol.records import Kind
 
 # A site whose disk is slow stays off the route for at most this long after each token.
 MAX_EXCLUSION_S = 120.0
@@ -349,8 +350,11 @@ class SiteEngine:
     def _advertise(self) -> None:
         is_retired = self.context.upgrades.should_retire
         is_available = self.replica.is_caught_up and not (self.context.is_draining or is_retired)
-        voter_id = self.replica.advertised_voter_id
-        state, can_write = self.replica.state, self.replica.environment.can_write
+        voter_id, state = self.replica.advertised_voter_id, self.replica.state
+        can_write = self.replica.environment.can_write and self.manifests.save_loss_alarm is None
+        is_founding = state.anchor.kind is Kind.GENESIS
+        if state.identity.is_restored or (is_founding and self.context.has_spent_budget):
+            self._link_state.advertise_extensions(may_have_run=True)
         is_durable = is_available and can_write and voter_id != 0
         has_slow_disk = self.weights.is_disk_slow
         is_ready = (

@@ -340,11 +340,8 @@ class BudgetBackup:
 
     def _finish_exchange(self, result: ExchangeResult | ParallaxError) -> None:
         previous_refusal = self.get_refusal()
-        if self._consent is not None and isinstance(result, ExchangeResult):
-            previous = self._consent.guarantee, self._consent.budget_read_error
-            self._consent.record_budget_guarantee(result.guarantee)
-            if previous != (self._consent.guarantee, None):
-                self._context.request_poll()
+        if isinstance(result, ExchangeResult):
+            self._record_history(result)
         if isinstance(result, ParallaxError):
             self._set_storage_error(str(result))
         elif result.write_error is not None:
@@ -374,6 +371,17 @@ class BudgetBackup:
         self._invoke_callbacks()
         if self._is_exchange_requested and self._started_at is None:
             self._start_exchange()
+
+    def _record_history(self, result: ExchangeResult) -> None:
+        context, consent = self._context, self._consent
+        is_changed = result.has_spent_budget and not context.has_spent_budget
+        context.has_spent_budget |= result.has_spent_budget
+        if consent is not None:
+            previous = consent.guarantee, consent.budget_read_error
+            consent.record_budget_guarantee(result.guarantee)
+            is_changed |= previous != (consent.guarantee, None)
+        if is_changed:
+            context.request_poll()
 
     def _set_storage_error(self, error: str) -> None:
         if self.storage_error is None:

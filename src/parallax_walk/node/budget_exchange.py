@@ -62,6 +62,8 @@ class ExchangeResult(NamedTuple):
     needs_declaration: bool
     # If this is set, the other fields describe a history that could not be stored.
     write_error: str | None
+    # Whether the files have releases, and were verified in the request's consortium.
+    has_spent_budget: bool
 
 
 class BudgetExchange:
@@ -120,6 +122,8 @@ class BudgetExchange:
             or (is_decided and history.unknown_cause > UnknownCause.MISSING_TABLES)
             or history.declaration.state is DeclarationState.REJECTED,
             write_error,
+            request.genesis_hash in history.step_offsets
+            and bool(history.charges or history.bounds or history.cohort.number),
         )
         return self._result
 

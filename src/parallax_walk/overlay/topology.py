@@ -53,6 +53,21 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     extensions: bytes = b""
 
 
+class AdvertisementExtensions(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The contents of `Advertisement.extensions`. Release 0.6.0 advertises none."""
+
+    # This process has found its state wiped or restored, or has spent privacy budget although it
+    # had no record after genesis. Otherwise a site without state may be a newly enrolled one.
+    may_have_run: bool = False
+
+
+def decode_extensions(advertisement: Advertisement) -> AdvertisementExtensions:
+    try:
+        return msgspec.msgpack.decode(advertisement.extensions, type=AdvertisementExtensions)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return AdvertisementExtensions()
+
+
 def _hash_advertisement(advertisement: Advertisement) -> int:
     """Cover only the fields that every relay keeps, so that its copy equals the original."""
     fields = msgspec.structs.astuple(advertisement)[: len(Advertisement.__struct_fields__)]

@@ -8,7 +8,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Advertisements
 from parallax_walk.engine.routing.hint_limiter import HintLimiter
 from parallax_walk.engine.routing.neighbors import Neighbors
-from parallax_walk.overlay.topology import Advertisement, rank_advertisement
+from parallax_walk.overlay.topology import Advertisement, decode_extensions, rank_advertisement
 from parallax_walk.protocol.records import Rank
 from parallax_walk.walk.state import MAX_SITE_COUNT
 
@@ -55,6 +55,11 @@ class LinkState:
         fields = self._limiter.limit_fields(self._own, fields)
         if any(getattr(self._own, name) != value for name, value in fields.items()):
             self._replace_own(self._own.sequence + 1, **fields)
+
+    def advertise_extensions(self, **fields: Any) -> None:
+        """Update fields of this site's `AdvertisementExtensions`."""
+        extensions = msgspec.structs.replace(decode_extensions(self._own), **fields)
+        self.advertise(extensions=msgspec.msgpack.encode(extensions))
 
     def send_database(self, neighbor: int) -> None:
         self._differing_since.pop(neighbor, None)
