@@ -2,7 +2,10 @@
 
 import asyncio
 import json
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -11,11 +14,11 @@ from typer.testing import CliRunner
 from urllib3.exceptions import ProtocolError
 
 from parallax_walk.cli.app import app
-from parallax_walk.errors import ConfigurationError, WorkerError
+from parallax_walk.errors import ConfigurationError, ReadRefusedError, WorkerError
 from parallax_walk.serving import admission, bulk_jobs, waiting_requests
 from parallax_walk.serving.admission import AdmissionControl
-from parallax_walk.serving.bulk_jobs import Prompt, read_prompts
-from parallax_walk.serving.client import Client
+from parallax_walk.serving.bulk_jobs import BulkJob, Prompt, RequestWindow, read_prompts
+from parallax_walk.serving.client import Answer, Client
 from parallax_walk.serving.responses import ApiError
 from parallax_walk.serving.transport import Transport
 from parallax_walk.serving.waiting_requests import WaitingRequests
@@ -174,6 +177,68 @@ def test_invalid_row_is_reported_and_an_outage_is_retried(start_server, tmp_path
     ]
 
 
+def test_job_waits_for_its_first_site(start_server, tmp_path, monkeypatch):
+    server = start_server()
+    server.close()
+    address = server.url.removeprefix("http://")
+    monkeypatch.setattr(
+        "parallax_walk.cli.query.print_warning", lambda _: start_server(listen_address=address)
+    )
+    (tmp_path / "in.txt").write_text("a\n")
+    assert run_job(server, tmp_path).exit_code == 0
+    assert [row["text"] for row in read_rows(tmp_path)] == ["10:a"]
+
+
+class SlowSiteClient:
+    """Each request takes 50 s of a fake clock. Row "0" times out unless it runs alone."""
+
+    def __init__(self, is_down=False):
+        self.now, self._is_down = 1.0, is_down
+        self._lock, self._answer_count = threading.Lock(), 0
+        self._seen_count = -1
+
+    def complete(self, prompt, step):
+        with self._lock:
+            self.now += 50
+            if prompt == "0":
+                is_alone, self._seen_count = (
+                    self._seen_count == self._answer_count,
+                    self._answer_count,
+                )
+                if self._is_down or not is_alone:
+                    raise ReadRefusedError("no token was generated in time")
+            self._answer_count += 1
+        return Answer(prompt, 10, "hash", "stop", "url")
+
+
+@pytest.mark.parametrize("is_down", [False, True])
+def test_job_gives_up_only_if_no_row_is_answered(tmp_path, monkeypatch, is_down):
+    client, row_count = SlowSiteClient(is_down), 500
+
+    def let_other_rows_run(duration_s):
+        time.sleep(0.001)
+
+    clock = SimpleNamespace(monotonic=lambda: client.now, sleep=let_other_rows_run)
+    monkeypatch.setattr(bulk_jobs, "time", clock)
+    prompts = [Prompt(prompt=str(index)) for index in range(row_count)]
+    job = BulkJob(client, prompts, tmp_path / "out.jsonl", False, {}, lambda _: None)
+    with pytest.raises(ReadRefusedError) if is_down else nullcontext():
+        list(job.answer_prompts(None, 8))
+    assert job.row_count == (0 if is_down else row_count)
+
+
+def test_window_shrinks_once_for_each_round_of_failures_and_recovers():
+    window = RequestWindow(8)
+    with window.open_row(0), window.open_row(1):
+        for index in (0, 1):
+            window.record_failure(index, 8)
+        window.record_answer()
+        assert window.wait_for_turn(0) == 4
+    for _ in range(9):
+        window.record_answer()
+    assert window.wait_for_turn(2) == 8
+
+
 @pytest.mark.parametrize("obstacle", ["version", "limit"])
 def test_job_waits_for_a_site_that_is_down_if_the_other_cannot_answer(
     start_server, tmp_path, monkeypatch, obstacle
@@ -206,7 +271,7 @@ def test_job_waits_for_a_site_that_is_down_if_the_other_cannot_answer(
         ("a.CSV", 'ID,Prompt,x\r\n007,"a,\r\n""b""",\r\n,,\r\n', [("007", 'a,\n"b"')]),
         ("a.csv", "prompt\na\nb\n\n", [(None, "a"), (None, "b")]),
         ("a.csv", "x,prompt\r\r\n1,a\r\r\n2,b", [(None, "a"), (None, "b")]),
-        ("a.csv", "prompt,id\na,1\n,\nb", [("1", "a"), (None, "b")]),
+        ("a.csv", "prompt,id\na,1\n,\nb,", [("1", "a"), ("", "b")]),
         ("a.jsonl", '{"id": 7, "prompt": "a\\nb", "label": 1}\r\n\r\n', [(7, "a\nb")]),
     ],
 )
@@ -223,6 +288,8 @@ def test_files_are_read_as_users_save_them(tmp_path, name, text, expected):
         ("a.txt", b"\n", "has no prompt"),
         ("a.csv", b"id;prompt\n1;a", "one column named prompt"),
         ("a.csv", b"prompt\na\nb, c", "row 2: it has more columns"),
+        ("a.csv", b"prompt,id\nno sign of\nfever,1", "row 1: it has fewer columns"),
+        ("a.csv", b"id,prompt,label\n1,a,x\n2,no sign of\nfever,y", "row 2: it has fewer"),
         ("a.csv", b'prompt\n"a\nb', "row 1: unexpected end"),
         ("a.csv", b"id,prompt,ID\n1,a,2", "more than one column named id"),
         ("a.csv", b"prompt\na\n\nb", "row 2: it is empty"),

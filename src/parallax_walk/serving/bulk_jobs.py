@@ -4,8 +4,11 @@ import csv
 import hashlib
 import io
 import os
+import threading
 import time
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import Any
@@ -92,9 +95,61 @@ def _parse_csv(lines: io.StringIO) -> Iterator[Prompt]:
             has_empty_row |= bool(cells) or len(names) == 1
         elif has_empty_row and "id" not in names:
             raise ValueError("it is empty, which would shift the later answers; add a column id")
+        elif len(cells) < len(names):
+            raise ValueError(
+                "it has fewer columns than the header; quote a prompt with a line break"
+            )
         else:
-            row = dict(zip(names, cells, strict=False))
+            row = dict(zip(names, cells, strict=True))
             yield Prompt(row.get("id"), row.get("prompt"))
+
+
+class RequestWindow:
+    """Decides which rows may have a request in progress, and when the job gives up.
+
+    A site fails the requests that wait too long behind the job's others. Each round of failures
+    therefore halves the window, down to the first unanswered row alone.
+    """
+
+    def __init__(self, max_size: int) -> None:
+        self._max_size = self._size = max_size
+        self._condition = threading.Condition()
+        self._open_rows: set[int] = set()
+        self._failed_rows: set[int] = set()
+        # When a request first failed since the last answer to any row.
+        self._outage_start_time: float | None = None
+
+    @contextmanager
+    def open_row(self, index: int) -> Iterator[None]:
+        with self._condition:
+            self._open_rows.add(index)
+        try:
+            yield
+        finally:
+            with self._condition:
+                self._open_rows.remove(index)
+                self._failed_rows.discard(index)
+                self._condition.notify_all()
+
+    def wait_for_turn(self, index: int) -> int:
+        """Return the window's size once it contains the open row `index`."""
+        with self._condition:
+            self._condition.wait_for(lambda: sum(i < index for i in self._open_rows) < self._size)
+            return self._size
+
+    def record_answer(self) -> None:
+        with self._condition:
+            self._outage_start_time = None
+            if not self._failed_rows:
+                self._size = min(self._size + 1, self._max_size)
+
+    def record_failure(self, index: int, start_size: int) -> float:
+        """Return the outage's seconds. `start_size` is the window's at the start of the request."""
+        with self._condition:
+            self._failed_rows.add(index)
+            self._size = min(self._size, max(1, start_size // 2))
+            self._outage_start_time = self._outage_start_time or time.monotonic()
+            return time.monotonic() - self._outage_start_time
 
 
 class BulkJob:
@@ -131,12 +186,13 @@ class BulkJob:
             step = self.version[0]
         if self.row_count == len(self._prompts):
             return
-        # This selects the version, and fails once for parameters that every row would fail with.
-        first = self._send_prompt(Prompt(prompt="."), step)
+        window = RequestWindow(concurrency)
+        first = self._probe_parameters(window, step)
         self.version = self.version or (first.step, first.weights_hash)
         with self._output_path.open("ab") as file, ThreadPool(concurrency) as pool:
             file.truncate(self._stored_size)
-            for row in pool.imap(self._answer_row, range(self.row_count, len(self._prompts))):
+            indices = range(self.row_count, len(self._prompts))
+            for row in pool.imap(partial(self._answer_row, window), indices):
                 if os.fstat(file.fileno()).st_size != self._stored_size:
                     raise ConfigurationError(f"another process writes to {self._output_path}")
                 self._stored_size += file.write(msgspec.json.encode(row) + b"\n")
@@ -144,6 +200,17 @@ class BulkJob:
                 self._count_row(row)
                 yield
             os.fsync(file.fileno())
+
+    def _probe_parameters(self, window: RequestWindow, step: int | None) -> Answer:
+        """Select the version, and fail once for parameters that every row would fail with."""
+        probe, parameters = Prompt(prompt="."), dict(self._parameters)
+        response_format = parameters.pop("response_format", None)
+        answer = self._send_prompt(window, -1, probe, step, parameters)
+        if response_format is not None:
+            # A whole answer to the probe could violate the schema although no row's does.
+            parameters |= {"response_format": response_format, "max_tokens": 1}
+            self._send_prompt(window, -1, probe, answer.step, parameters)
+        return answer
 
     def _read_stored_rows(self) -> None:
         advice = "choose another --output, or repeat the first run's prompts and options"
@@ -179,7 +246,7 @@ class BulkJob:
         request = self._prompts[index], self._is_chat, self._parameters
         return hashlib.sha256(msgspec.json.encode(request)).hexdigest()[:16]
 
-    def _answer_row(self, index: int) -> AnswerRow:
+    def _answer_row(self, window: RequestWindow, index: int) -> AnswerRow:
         assert self.version is not None
         (step, weights_hash), prompt = self.version, self._prompts[index]
         row = AnswerRow(
@@ -190,7 +257,7 @@ class BulkJob:
             request_hash=self._hash_request(index),
         )
         try:
-            answer = self._send_prompt(prompt, step)
+            answer = self._send_prompt(window, index, prompt, step, self._parameters)
         except ConfigurationError as error:
             row.error = str(error)
             return row
@@ -199,20 +266,35 @@ class BulkJob:
         row.text, row.finish_reason, row.run = answer.text, answer.finish_reason, answer.run
         return row
 
-    def _send_prompt(self, prompt: Prompt, step: int | None) -> Answer:
-        deadline = None
-        while True:
-            try:
-                if prompt.prompt and not self._is_chat:
-                    return self._client.complete(prompt.prompt, step=step, **self._parameters)
-                messages = prompt.messages or [{"role": "user", "content": prompt.prompt}]
-                return self._client.chat(messages, step=step, **self._parameters)
-            except (SiteError, ReadRefusedError) as error:
-                is_final = isinstance(error, SiteError) and error.status in range(400, 500)
-                deadline = deadline or time.monotonic() + OUTAGE_TIMEOUT_S
-                if is_final or self.version is None or time.monotonic() > deadline:
-                    raise
-                # Of the threads that fail in the same way, only one gets its own error back.
-                if self._reported_errors.setdefault(str(error), error) is error:
-                    self._report_outage(str(error))
-                time.sleep(RETRY_INTERVAL_S)
+    def _send_prompt(
+        self,
+        window: RequestWindow,
+        index: int,
+        prompt: Prompt,
+        step: int | None,
+        parameters: dict[str, Any],
+    ) -> Answer:
+        with window.open_row(index):
+            while True:
+                size = window.wait_for_turn(index)
+                try:
+                    answer = self._request_answer(prompt, step, parameters)
+                except (SiteError, ReadRefusedError) as error:
+                    is_final = isinstance(error, SiteError) and error.status in range(400, 500)
+                    if is_final or window.record_failure(index, size) > OUTAGE_TIMEOUT_S:
+                        raise
+                    # Of the threads that fail in the same way, only one gets its own error back.
+                    if self._reported_errors.setdefault(str(error), error) is error:
+                        self._report_outage(str(error))
+                    time.sleep(RETRY_INTERVAL_S)
+                else:
+                    window.record_answer()
+                    return answer
+
+    def _request_answer(
+        self, prompt: Prompt, step: int | None, parameters: dict[str, Any]
+    ) -> Answer:
+        if prompt.prompt and not self._is_chat:
+            return self._client.complete(prompt.prompt, step=step, **parameters)
+        messages = prompt.messages or [{"role": "user", "content": prompt.prompt}]
+        return self._client.chat(messages, step=step, **parameters)
