@@ -30,3 +30,22 @@ On a real node with SmolLM2-135M-Instruct, 22 tokens took 2.69 to 2.76 s with a 
 - Bans such as `no_repeat_ngram_size` could exclude every allowed token, so they are off under a schema.
 - Only the two names of the reasoning switch pass to the template. Arbitrary `chat_template_kwargs` would include `chat_template` itself.
   No pretrained reasoning model was available, so the switch is tested on templates written for the test.
+
+## Validating the finished text
+
+The first design trusted the grammar. Sampling at temperature 2 then showed five ways past it: 29 February of a common year, second 60,
+`\"` under `[^"]`, a repeated key under `minProperties`, and bounds beyond 2^53. Refusing each keyword would have refused dates and
+int64 bounds, and left the sixth way open. So every finished text is now validated by a second implementation.
+
+| Option | Result |
+|---|---|
+| `jsonschema` | Not run. It matches patterns with Python's `re`, which backtracks and lacks `\p{L}`, inside the worker that all keys share |
+| **`jsonschema-rs`** | No dependency, a linear-time regex engine, and exact numbers. 0.06 ms to compile five fields and 0.09 ms to check them; 1.8 and 0.4 ms for 500 |
+| Generate again after a violation | A stream has sent its text, and greedy decoding would repeat it |
+| Forbid the token that closes a repeated key | The model would write a misspelled key instead, which looks like a right answer |
+
+A refusal is right but unhelpful, and dates are common in extraction. Dates and times therefore also get an exact pattern in the grammar.
+That raised the compilation of 500 `date-time` fields from 0.08 to 0.20 s.
+
+Two surprises: by default the library reads any file or URL that a `$ref` names, so it gets a retriever that refuses. And it checks the schema
+against its draft, which refused `"description": null` and the earlier drafts' forms that llguidance accepts. It now tries the drafts in turn.

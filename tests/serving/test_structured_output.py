@@ -11,6 +11,7 @@ from typer.testing import CliRunner
 
 from parallax_walk.cli.app import app
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.inference.types import GenerationChunk
 
 MESSAGES = [{"role": "user", "content": "Dose?"}]
 
@@ -59,6 +60,38 @@ def test_clients_get_valid_objects_from_a_random_model(start_server, tmp_path):
         }
     )
     assert server.post_completion(response_format=cycle).status == 400
+
+
+def test_violation_fails_the_answer_the_stream_and_only_its_row(start_server, tmp_path):
+    server = start_server(uses_worker=True)
+    # The grammar rounds these bounds to one number below them.
+    schema = {"type": "integer", "minimum": 10**17 + 1, "maximum": 10**17 + 2}
+    fields = {"response_format": create_format(schema), "temperature": 0}
+    response = server.post_completion(**fields)
+    assert response.status == 400 and "#/minimum" in response.json()["error"]["message"]
+    stream = server.post_completion(**fields, stream=True).data
+    assert b"#/minimum" in stream and b'"stop"' not in stream and b"[DONE]" not in stream
+    (tmp_path / "schema").write_text(json.dumps(schema))
+    (tmp_path / "in.txt").write_text("a\n")
+    command = ["query", "--url", server.url, "--schema", str(tmp_path / "schema")]
+    paths = ["--input", str(tmp_path / "in.txt"), "--output", str(tmp_path / "out")]
+    with pytest.raises(ConfigurationError, match="#/minimum"):
+        CliRunner().invoke(app, [*command, "a"], catch_exceptions=False)
+    assert CliRunner().invoke(app, [*command, *paths]).exit_code == 1
+    assert "#/minimum" in json.loads((tmp_path / "out").read_text())["error"]
+
+
+def test_printed_json_keeps_its_control_characters(start_server, tmp_path):
+    server, value = start_server(), "\x7f\x80\x9f"
+
+    async def generate(weights, request):
+        yield GenerationChunk(json.dumps(value, ensure_ascii=False), "stop", 1, 1)
+
+    server.inference.generate = generate
+    (tmp_path / "schema").write_text("{}")
+    command = ["query", "a", "--url", server.url, "--schema", str(tmp_path / "schema")]
+    output = CliRunner().invoke(app, command).stdout
+    assert output.isascii() and json.loads(output) == value
 
 
 @pytest.mark.parametrize(

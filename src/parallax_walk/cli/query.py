@@ -20,6 +20,8 @@ if TYPE_CHECKING:
 DEFAULT_MAX_TOKENS = 64
 # A prompt also waits for the job's earlier ones.
 BULK_TIMEOUT_S = 1200.0
+# A JSON string can hold these control characters, for which `print_text` has no valid escape.
+_JSON_ESCAPES = {code: f"\\u{code:04x}" for code in range(127, 160)}
 
 
 def query_model(
@@ -102,7 +104,7 @@ def query_model(
     if as_json:
         options.print_json(answer)
         return
-    options.print_text(answer.text)
+    options.print_text(answer.text.translate(_JSON_ESCAPES) if schema_path else answer.text)
     typer.echo(
         f"[run {answer.run}, step {answer.step}, weights {answer.weights_hash[:12]}, {answer.url}]",
         err=True,

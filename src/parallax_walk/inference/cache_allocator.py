@@ -140,7 +140,12 @@ class CacheAllocator:
 def _get_token_size(model: AdapterModel) -> int:
     """Return the bytes of one token's keys and values, if every layer has attention."""
     config, embeddings = model.module.config.get_text_config(), model.module.get_input_embeddings()
-    head_count = getattr(config, "num_attention_heads", None) or 1
-    head_size = getattr(config, "head_dim", None) or embeddings.weight.shape[1] // head_count
-    width = head_size * (getattr(config, "num_key_value_heads", None) or head_count)
-    return 2 * getattr(config, "num_hidden_layers", 1) * width * embeddings.weight.element_size()
+    # Gemma 4's global layers have other heads than its sliding ones.
+    is_heterogeneous = getattr(config, "is_heterogeneous", False)
+    layer_count = getattr(config, "num_hidden_layers", 1)
+    width = 0
+    for layer in config.per_layer_config if is_heterogeneous else [config] * layer_count:
+        head_count = getattr(layer, "num_attention_heads", None) or 1
+        head_size = getattr(layer, "head_dim", None) or embeddings.weight.shape[1] // head_count
+        width += head_size * (getattr(layer, "num_key_value_heads", None) or head_count)
+    return 2 * width * embeddings.weight.element_size()

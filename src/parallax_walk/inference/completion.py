@@ -55,6 +55,8 @@ class Completion:
         self._pending_tokens: list[int] = []
         self._sent_length = 0
         self._is_in_byte_run = False
+        # The text that has been sent, which is kept only for a `constraint`.
+        self._sent_parts: list[str] = []
         self.logprobs = None
         if request.top_logprob_count is not None:
             start_token_count = len(self._tokenizer.start_tokens) if is_text else 0
@@ -87,6 +89,10 @@ class Completion:
                 if any(stop.startswith(text[index:]) for stop in stops):
                     text = text[:index]
                     break
+        if self.constraint is not None:
+            self._sent_parts.append(text)
+            if reason == "stop":
+                self.constraint.check_text("".join(self._sent_parts))
         self._sent_length += len(text)
         if text and text == unsent_text:
             self._previous_tokens = self._pending_tokens

@@ -99,6 +99,11 @@ class PretrainedTokenizer:
         tokens = [token for text, token in vocabulary.items() if text not in self._special_texts]
         return max(tokens + self.start_tokens + self.end_tokens, default=0)
 
+    @property
+    def token_count(self) -> int:
+        """The highest id plus one, which can exceed the rows of the model's embeddings."""
+        return max(self._tokenizer.get_vocab().values()) + 1
+
     def serialize_backend(self) -> str:
         """Return the contents of a `tokenizer.json`, or raise ValueError."""
         if not self._tokenizer.is_fast:
