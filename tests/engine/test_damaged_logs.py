@@ -20,8 +20,8 @@ def test_acceptors_without_weights_vote_for_an_election_of_accepted_records():
     newest = max(simulation.checker.proposed.values(), key=lambda record: record.slot)
     simulation.stop_sites({*sites, newest.next_holder.site})
     for site in sites:
+        simulation.machines[site].record_lost_files(simulation.loop.now)
         simulation.machines[site].disk.blobs.clear()
-        simulation.checker._copies.damaged_at[site] = simulation.loop.now
     simulation.start_sites(simulation.sites)
     simulation.wait_for_saves(30, timeout_s=40)
     assert not list_lost_steps(simulation, simulation.checker.saved.values())

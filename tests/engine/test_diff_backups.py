@@ -69,6 +69,7 @@ def test_rebuild_skips_a_damaged_copy_and_survives_a_power_loss():
     saved = wipe_log_sites_during_power_loss(simulation)
     record = next(x for x in reversed(saved) if len(list_diff_files(simulation, x)) == 2)
     disk, name = list_diff_files(simulation, record)[0]
+    next(x for x in simulation.machines if x.disk is disk).record_lost_files(simulation.loop.now)
     disk.blobs[name] = disk.blobs[name][:-9] + bytes(9)
     simulation.checker.check_event = ignore_rejections(simulation.checker.check_event)
     simulation.start_sites(simulation.sites)

@@ -10,6 +10,7 @@ from parallax_walk.engine.log import recipients
 from parallax_walk.engine.messages import Advertisements, Propose
 from parallax_walk.engine.visits.lookahead import LIFETIME_DEADLINE_COUNT
 from parallax_walk.testbed.checks.checker import check_age_limits
+from parallax_walk.testbed.simulator import copies
 from parallax_walk.walk.bounds import get_max_delay_updates
 from parallax_walk.walk.state import decode_walk_state
 from tests.simulator.scripted import ScriptedSimulation
@@ -64,6 +65,7 @@ def get_newest_route(simulation):
 
 
 @patch.object(recipients, "MAX_FULL_LOG_MEMBER_COUNT", 0)
+@patch.object(copies, "MAX_FULL_LOG_MEMBER_COUNT", 0)
 def test_work_on_a_discarded_ancestor_is_dropped():
     simulation = ScriptedSimulation(16, lookahead_depth=2, privacy=PrivacySettings(enabled=False))
     counts, engines = count_events(simulation), [simulation.hosts[s].engine for s in range(16)]

@@ -35,13 +35,14 @@ def run_simulate_command(
     from rich.console import Console
     from rich.progress import track
 
+    from parallax_walk.testbed.simulator.large_schedule import draw_sweep_schedule
     from parallax_walk.testbed.simulator.runner import run_schedule, run_seeds, summarize_results
-    from parallax_walk.testbed.simulator.schedule import draw_schedule
 
     if trace:
         if schedule_count > 1:
             raise ConfigurationError(f"--trace replays one seed, but --count is {schedule_count}")
-        summary = summarize_results([run_schedule(draw_schedule(seed, site_count), print_event)])
+        schedule = draw_sweep_schedule(seed, site_count)
+        summary = summarize_results([run_schedule(schedule, print_event)])
     else:
         results = run_seeds(range(seed, seed + schedule_count), site_count, job_count)
         console = Console(stderr=True)

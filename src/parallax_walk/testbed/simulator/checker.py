@@ -16,7 +16,7 @@ from parallax_walk.status import RecoveryPlan
 from parallax_walk.storage.layout import ACCEPTOR_KEY, WITNESS_KEY
 from parallax_walk.testbed.checks.checker import check_age_limits
 from parallax_walk.testbed.simulator.copies import CopyChecker, list_synced_weights
-from parallax_walk.testbed.simulator.disk import SimulatedDisk
+from parallax_walk.testbed.simulator.disk import CorruptedBlob, SimulatedDisk
 from parallax_walk.testbed.simulator.eligibility import Eligibility
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.history import History, get_required_vote_count
@@ -42,8 +42,8 @@ class Checker:
         self.history = History(manifest, simulation.initial_weights)
         self.eligibility = Eligibility(simulation, hosts)
         self.survivors = SurvivorChecker(self.history)
-        self._copies = CopyChecker(self.history, simulation.machines)
         self.witnesses = WitnessChecker(self.history, simulation.machines, simulation.manifests)
+        self.copies = CopyChecker(simulation, self.history, self.witnesses)
         # Set from a conflict after too many unnoticed rollbacks until the next recovery.
         self.is_exempt = False
         self.exemption_count = 0
@@ -84,7 +84,8 @@ class Checker:
             with self._catch_exempt_conflicts():
                 self._check_save(host, fields["slot"], fields["weights_hash"])
         elif event == "weights_unreadable":
-            self._copies.damaged_at[host.site] = self._simulation.loop.now
+            if any(isinstance(blob, CorruptedBlob) for blob in host.store.blobs.values()):
+                self._simulation.machines[host.site].record_lost_files(self._simulation.loop.now)
             names = host.store.blobs.keys() - host.store.unsynced_blob_names
             for state in host.engine.replica.writer.list_states():
                 for entry in state.acceptor.chain.entries:
@@ -134,6 +135,7 @@ class Checker:
 
     def _choose_record(self, record: Record) -> None:
         for child in self.history.choose_record(record):
+            self.copies.chosen_at.setdefault(child.hash, self._simulation.loop.now)
             self._check_committee_size(child)
             self._check_age(child)
             if child in self.history.newest and not self.is_exempt:
@@ -329,7 +331,6 @@ class Checker:
         for record_hash, entry in host.engine.replica.state.uncommitted.items():
             if record_hash not in self.proposed:
                 self.proposed[record_hash] = entry.record
-                self._copies.proposed_at[record_hash] = self._simulation.loop.now
                 if entry.record.author == host.site:
                     view = host.engine.context.topology.get_view()
                     waiting = self.eligibility.list_waiting_sites(view, entry)
@@ -360,7 +361,7 @@ class Checker:
         if record.hash in self.saved:
             raise ViolationError(f"P2: slot {slot} was saved twice")
         members = host.engine.context.topology.static_view.members
-        self._copies.check_save(host.site, record, len(members))
+        self.copies.check_save(host.site, record, len(members))
         self.saved[record.hash] = record
         later = [p for p in self.plans if p.entry.record.generation > record.generation]
         if later and not self.history.newest.has_retained(record):

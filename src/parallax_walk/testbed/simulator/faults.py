@@ -11,7 +11,7 @@ from parallax_walk.testbed.simulator.authority import SimulatedAuthority
 from parallax_walk.testbed.simulator.links import Endpoint, MessageFaults
 from parallax_walk.testbed.simulator.machine import CrashPoint
 from parallax_walk.testbed.simulator.restores import Restorer
-from parallax_walk.testbed.simulator.schedule import LOSS_TARGETS, SimulatedFault
+from parallax_walk.testbed.simulator.schedule import FINAL_KINDS, LOSS_TARGETS, SimulatedFault
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.testbed.simulator.targets import resolve_target
 
@@ -45,7 +45,7 @@ class FaultInjector:
 
     def start(self) -> None:
         faults = self._simulation.schedule.faults
-        for fault in (item for item in faults if item.kind != "restore_all"):
+        for fault in (item for item in faults if item.kind not in FINAL_KINDS):
             callback = self._armed.append if fault.trigger else self.fire_fault
             self._loop.call_later(fault.at_s, None, callback, fault)
         for at_s, depth in self._simulation.schedule.lookahead_changes:

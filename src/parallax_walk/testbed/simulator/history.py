@@ -1,7 +1,7 @@
 """The true history of a simulation: the chosen records of each recovery generation, replayed."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from parallax_walk.adapter.codec import round_weights
 from parallax_walk.adapter.update import apply_update
@@ -104,6 +104,8 @@ class History:
         self.rollbacks: dict[int, Version] = {}
         self.initial_weights = initial_weights
         self._weights = {manifest.genesis.weights_hash: initial_weights}
+        # The first weights of each run, which every site can derive.
+        self.initial_hashes = {manifest.genesis.weights_hash}
         self._run_ids = {manifest.genesis.weights_hash: 0}
         self.newest = Lineage(manifest.genesis, self._weights)
         self.lineages = {0: self.newest}
@@ -118,10 +120,15 @@ class History:
         """The newest generation's last witnessed record."""
         return self.witnessed_heads[max(self.witnessed_heads)][-1]
 
+    def get_replayed_weights(self) -> Mapping[bytes, Weights]:
+        """Return a live view of the weights of all chosen records, by hash."""
+        return self._weights
+
     def add_run(self, manifest: Manifest) -> Weights:
         """Return the initial weights of the newest run of `manifest`."""
         weights = create_run_weights(manifest.model, manifest.run.run_id)
         self._weights[weights.weights_hash] = weights
+        self.initial_hashes.add(weights.weights_hash)
         self._run_ids[weights.weights_hash] = manifest.run.run_id
         return weights
 

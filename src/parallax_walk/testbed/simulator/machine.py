@@ -37,6 +37,15 @@ class Damage:
 
 
 @dataclass(slots=True)
+class LostFiles:
+    """The weight files of `disk` just before it was replaced, or was found to be damaged."""
+
+    disk: SimulatedDisk
+    blobs: dict[str, bytes]
+    lost_at: float
+
+
+@dataclass(slots=True)
 class Machine:
     site: int
     disk: SimulatedDisk
@@ -50,6 +59,7 @@ class Machine:
     crashes_on_token: bool = False
     is_trainer_hung: bool = False
     damages: list[Damage] = field(default_factory=list)
+    lost_files: list[LostFiles] = field(default_factory=list)
     # When each process started, by its boot id. A new voter id is the boot id of its process.
     start_times: dict[int, Timestamp] = field(default_factory=dict)
     # The counters of replaced disks, which a restore to one of their backups would meet again.
@@ -77,6 +87,9 @@ class Machine:
         empty_disk.is_new = True
         self._replace_disk(empty_disk, now, is_restore=False)
 
+    def record_lost_files(self, now: float) -> None:
+        self.lost_files.append(LostFiles(self.disk, self.disk.get_synced_blobs(), now))
+
     def is_damaged_as(self, voter: Voter) -> bool:
         """Return whether the disk was wiped or restored after the site first became `voter`."""
         started_at = self.start_times.get(voter.voter_id, Timestamp(0.0, 0))
@@ -94,6 +107,7 @@ class Machine:
         if (counter := self.disk.counter) is not disk.counter:
             counter.values = None if counter.values is None else {}
             self.former_counters.append(counter)
+        self.record_lost_files(now)
         disk.is_full = self.disk.is_full
         values = self.disk.synced_values, disk.synced_values
         self.damages.append(Damage(self._create_timestamp(now), is_restore, *values))

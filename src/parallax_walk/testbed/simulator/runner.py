@@ -16,7 +16,9 @@ from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector
 from parallax_walk.testbed.simulator.full_restore import restore_all_sites
 from parallax_walk.testbed.simulator.interventions import resolve_pauses
-from parallax_walk.testbed.simulator.schedule import LARGE_MANIFEST_SIZE, Schedule, draw_schedule
+from parallax_walk.testbed.simulator.large_schedule import draw_sweep_schedule
+from parallax_walk.testbed.simulator.log_loss import lose_log_disks
+from parallax_walk.testbed.simulator.schedule import LARGE_MANIFEST_SIZE, Schedule
 from parallax_walk.testbed.simulator.simulation import EventListener, Simulation
 
 # Every site's advertisement reaches every other site first, so the faults wait for it.
@@ -68,6 +70,8 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         simulation.loop.run_for(schedule.scenario.duration_s)
         injector.end_faults()
         pause_causes.extend(resolve_pauses(simulation, injector))
+        if any(fault.kind == "log_loss" for fault in schedule.faults):
+            pause_causes.extend(lose_log_disks(simulation, injector))
         if any(fault.kind == "restore_all" for fault in schedule.faults):
             pause_causes.extend(restore_all_sites(simulation, injector))
     except ViolationError as error:
@@ -111,7 +115,7 @@ def _configure_garbage_collection() -> None:
 
 
 def _run_seed(site_count: int | None, seed: int) -> SimulationResult:
-    result = run_schedule(draw_schedule(seed, site_count))
+    result = run_schedule(draw_sweep_schedule(seed, site_count))
     # A simulation is one reference cycle.
     gc.collect()
     return result

@@ -71,6 +71,7 @@ FaultKind = Literal[
     "committee_loss",
     "disk_images",
     "absence",
+    "log_loss",
 ]
 Target = Literal[
     "holder",
@@ -86,14 +87,17 @@ Target = Literal[
     "sites",
     "region",
     "all",
+    "backup_site",
+    "backup_sites",
 ]
 FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)
 FLEET_KINDS: tuple[FaultKind, ...] = ("patch_night", "committee_loss", "disk_images", "absence")
 FLEET_PROBABILITY, RUN_PROBABILITY = 0.4, 0.15
 # The fleet's faults spare the first start, which the others hit often enough.
 FLEET_START_S = 2.0
-# "restore_all" overlaps with no other fault: it follows the recovery from all of them.
-OVERLAPPING_KINDS = tuple(kind for kind in FAULT_KINDS if kind not in ("restore_all", *FLEET_KINDS))
+# These overlap with no other fault: they follow the recovery from all of them.
+FINAL_KINDS: tuple[FaultKind, ...] = ("restore_all", "log_loss")
+OVERLAPPING_KINDS = tuple(kind for kind in FAULT_KINDS if kind not in (*FINAL_KINDS, *FLEET_KINDS))
 # These stop their sites for good, and have targets of their own.
 LOSS_TARGETS: dict[str, tuple[Target, ...]] = {
     "permanent_loss": ("three_acceptors", "two_regions"),
@@ -202,7 +206,7 @@ def draw_schedule(
     if deep_depth:
         site_count = deep.choice(DEEP_SITE_COUNTS)
     site_count = site_count or Random(f"size {seed}").randint(min_count, max_count)
-    sites, links = _draw_topology(random, site_count)
+    sites, links = draw_topology(random, site_count)
     train_ms = random.choice(
         [20, 40] if site_count >= LARGE_SITE_COUNT else [15, 120, 250, 500, 900]
     )
@@ -233,7 +237,7 @@ def draw_schedule(
     probability = MIXED_LOOKAHEAD_PROBABILITY if is_mixed else LOOKAHEAD_PROBABILITY
     has_lookahead = lookahead.random() < probability
     # A generator of their own keeps the network of a seed stable when the faults change.
-    faults = _draw_faults(Random(f"faults {seed}"), kinds, duration_s)
+    faults = draw_faults(Random(f"faults {seed}"), kinds, duration_s)
     if has_fleet_faults:
         faults = _add_fleet_faults(fleet, faults, duration_s)
     container_share = 0 if kinds else fleet.choice([0, 0, 0, 0.3, 1])
@@ -290,7 +294,7 @@ def _add_slow_links(random: Random, schedule: Schedule) -> Schedule:
     return replace(schedule, scenario=scenario, parameter_count=LARGE_PARAMETER_COUNT)
 
 
-def _draw_topology(
+def draw_topology(
     random: Random, site_count: int
 ) -> tuple[tuple[ScenarioSite, ...], tuple[ScenarioLink, ...]]:
     """Return a ring of all sites with random chords, most of which stay within a region."""
@@ -329,7 +333,7 @@ def _add_fleet_faults(
     """Mix outages of the fleet with changes of membership, and with all or a few of `faults`."""
     kinds: tuple[FaultKind, ...] = (*FLEET_KINDS, "blackout", "add_site", "remove_site", "wipe")
     kinds = tuple(random.sample(kinds, random.randint(2, 6)))
-    drawn = _draw_faults(random, kinds, duration_s - FLEET_START_S)
+    drawn = draw_faults(random, kinds, duration_s - FLEET_START_S)
     # Further permanent losses mostly end in a pause, during which the later faults test little.
     losses = [replace(item, repeat_count=0) for item in drawn if item.kind in LOSS_TARGETS]
     others = [item for item in drawn if item.kind not in LOSS_TARGETS]
@@ -342,7 +346,7 @@ def _add_fleet_faults(
     return tuple(sorted((*kept, *added), key=lambda fault: fault.at_s))
 
 
-def _draw_faults(
+def draw_faults(
     random: Random, kinds: tuple[FaultKind, ...] | None, duration_s: float
 ) -> tuple[SimulatedFault, ...]:
     is_mixed = kinds is None

@@ -8,10 +8,10 @@ from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import ELECTIONS_KEY
 from parallax_walk.testbed.scenario import find_components
 from parallax_walk.testbed.simulator.conditions import has_quorums
-from parallax_walk.testbed.simulator.copies import has_synced_weights
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.history import can_prove_ancestor
 from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.survivors import list_rebuildable_weights
 from parallax_walk.testbed.simulator.thresholds import get_witness_count, list_members
 from parallax_walk.training.privacy.accountant import create_filter
 
@@ -149,12 +149,14 @@ def _can_disk_prove_ancestor(disk: SimulatedDisk, anchor: Record, ancestor: Reco
 
 
 def _are_weights_missing(simulation: Simulation, connected: set[int]) -> bool:
-    """Return whether no connected disk has the weights of a record that may be the newest."""
+    """Return whether the connected disks do not yield the weights of what may be the newest."""
     states = [simulation.hosts[site].engine.replica.state for site in connected]
     newest_rank = max(state.anchor.rank for state in states)
     disks = [simulation.machines[site].disk for site in connected]
+    files = {file for disk in disks for file in disk.get_synced_blobs().items()}
+    hashes = list_rebuildable_weights(files, simulation.initial_weights)
     return any(
-        not any(has_synced_weights(disk, tail.weights_hash) for disk in disks)
+        tail.weights_hash not in hashes
         for tail in (state.acceptor.chain.tail for state in states)
         if tail.rank >= newest_rank
     )

@@ -65,7 +65,7 @@ class SurvivorChecker:
             for blobs in self._blob_sets[site]
             for file in blobs.items()
         }
-        hashes = _list_rebuildable_weights(files, self._history.initial_weights)
+        hashes = list_rebuildable_weights(files, self._history.initial_weights)
         for item in reversed(newer):
             if item.weights_hash in hashes:
                 raise ViolationError(
@@ -74,7 +74,7 @@ class SurvivorChecker:
                 )
 
 
-def _list_rebuildable_weights(files: Iterable[tuple[str, bytes]], initial: Weights) -> set[bytes]:
+def list_rebuildable_weights(files: Iterable[tuple[str, bytes]], initial: Weights) -> set[bytes]:
     """Return the hashes of the snapshots, and of all that the diffs of any site lead to."""
     children: dict[bytes | None, list[tuple[bytes, bytes]]] = defaultdict(list)
     for name, blob in files:

@@ -1,6 +1,7 @@
 """Resolves the target of a fault to sites, from the state of the walk when the fault fires."""
 
 from parallax_walk.protocol.records import Record
+from parallax_walk.testbed.simulator.copies import list_log_sites
 from parallax_walk.testbed.simulator.schedule import Target
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.walk.state import decode_walk_state
@@ -48,5 +49,9 @@ def resolve_target(simulation: Simulation, target: Target, holder: int | None) -
             return random.sample(all_sites, random.randint(1, (len(regions) + 1) // 2))
         case "region":
             return [site for site in all_sites if regions[site] == regions[holder]]
+        case "backup_site" | "backup_sites":
+            sites = [site for site in all_sites if site not in list_log_sites(record)] or [holder]
+            count = 1 if target == "backup_site" else random.randint(2, 5)
+            return random.sample(sites, min(count, len(sites)))
         case "all":
             return random.sample(all_sites, len(regions))

@@ -1,0 +1,124 @@
+"""Copies are counted by the bytes on the disks, and again after a disk has been lost."""
+
+import pytest
+
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.testbed.simulator.copies import (
+    REPAIR_TIME_S,
+    has_synced_weights,
+    list_log_sites,
+)
+from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.large_schedule import draw_large_schedule, draw_sweep_schedule
+from parallax_walk.testbed.simulator.log_loss import wait_for_backups
+from parallax_walk.testbed.simulator.runner import run_schedule
+from tests.simulator.scripted import ScriptedSimulation
+
+SITE_COUNT = 21
+LOST_BACKUPS = pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="a backup that is lost is not made again"
+)
+
+
+def create_simulation(seed=0):
+    simulation = ScriptedSimulation(
+        SITE_COUNT, seed, link_offsets=(1, 2, 5), lookahead_depth=3, walk=WalkSettings()
+    )
+    simulation.get_visit_s = lambda site: 1.5
+    simulation.wait_for_saves(15)
+    return simulation
+
+
+def list_backup_sites(simulation):
+    return simulation.list_others(list_log_sites(simulation.checker.chosen[-1]))
+
+
+def find_fatal_sites(simulation):
+    """Return a minimal set of sites without which the backups lack the newest save."""
+    saved = max(simulation.checker.saved.values(), key=lambda record: record.slot)
+    disks = {site: simulation.machines[site].disk for site in list_backup_sites(simulation)}
+    blobs, sites = {site: disk.blobs for site, disk in disks.items()}, []
+    for disk in disks.values():
+        disk.blobs = {}
+    for site, disk in disks.items():
+        disk.blobs = blobs[site]
+        if simulation.checker.copies.can_rebuild_without_log(saved):
+            disk.blobs = {}
+            sites.append(site)
+    for site in sites:
+        disks[site].blobs = blobs[site]
+    return sites
+
+
+@LOST_BACKUPS
+@pytest.mark.parametrize("fault", ["wipe", "restore", "removal"])
+def test_lost_backups_are_replaced_within_the_repair_time(fault):
+    simulation = create_simulation()
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(10)
+    sites = find_fatal_sites(simulation)
+    if fault == "removal":
+        assert all(map(simulation.authority.remove_site, sites))
+    else:
+        for site in sites:
+            backups[site].blobs = {}
+        if fault == "wipe":
+            simulation.wipe_sites(sites)
+        else:
+            simulation.restore_sites(sites, backups, "block_and_reboot")
+        simulation.start_sites(sites)
+    wait_for_backups(simulation)
+    simulation.wait_for_saves(10)
+
+
+def test_backup_with_wrong_bytes_is_no_copy():
+    simulation = create_simulation()
+    simulation.checker.copies._check_kept_diffs = lambda *arguments: None
+    for site in find_fatal_sites(simulation):
+        disk = simulation.machines[site].disk
+        disk.blobs = {name: blob[:-1] for name, blob in disk.blobs.items()}
+    with pytest.raises(ViolationError, match="has no backup outside the log"):
+        simulation.wait_for_saves(10)
+
+
+def test_destroyed_backups_count_only_for_the_repair_time():
+    simulation = create_simulation()
+    checker = simulation.checker
+    record = max(checker.saved.values(), key=lambda item: item.slot)
+    simulation.wipe_sites(list_backup_sites(simulation))
+    site = next(
+        site
+        for site in simulation.list_acceptors()
+        if has_synced_weights(simulation.machines[site].disk, record.weights_hash)
+    )
+    checker.copies._check_backups(site, record)
+    checker.copies.chosen_at[record.hash] = simulation.loop.now + REPAIR_TIME_S
+    with pytest.raises(ViolationError, match="has no backup outside the log"):
+        checker.copies._check_backups(site, record)
+
+
+def test_disk_that_was_once_wiped_is_no_copy_of_later_saves():
+    simulation = create_simulation()
+    sites = list_backup_sites(simulation)[:5]
+    simulation.wipe_sites(sites)
+    simulation.start_sites(sites)
+    simulation.wait_for_saves(10)
+    record = max(simulation.checker.saved.values(), key=lambda item: item.slot)
+    for machine in simulation.machines:
+        machine.disk.blobs.clear()
+    with pytest.raises(ViolationError, match="which 0 disks can rebuild"):
+        simulation.checker.copies._count_copies(0, record)
+
+
+def test_sweeps_have_many_schedules_in_the_default_mode():
+    schedules = [draw_sweep_schedule(seed) for seed in range(200)]
+    default = [item for item in schedules if item.walk == WalkSettings()]
+    assert len(default) > 60
+    assert all(len(item.scenario.sites) > 16 and item.lookahead_depth for item in default)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="saves rest on lost backups")
+def test_loss_of_backups_and_then_of_the_log_loses_no_save():
+    for seed, kind in enumerate(2 * ("wipe", "restore", "remove_site")):
+        result = run_schedule(draw_large_schedule(seed, 21, (kind,)))
+        assert (result.violation, result.fault_counts["log_loss"]) == (None, 1)
