@@ -9,6 +9,7 @@ import msgspec
 from cryptography import x509
 
 from parallax_walk.admin.topology import list_disconnected_sites
+from parallax_walk.admin.version_checks import check_version_orders
 from parallax_walk.config.keys import get_common_name
 from parallax_walk.config.manifest import Manifest, Rollback
 from parallax_walk.config.manifest_lineage import check_successor
@@ -156,6 +157,7 @@ def push_manifest(client: Client, signed: bytes, force: bool = False) -> Manifes
                 )
             check_new_certificates(current, manifest)
             check_node_admitted(current, manifest, client.get_status().site_id)
+            check_version_orders(client, current, manifest)
             check_rollback_target(current, manifest, client.list_versions())
             check_push_safety(current, manifest, client.get_status(), client.list_sites())
         client.install_manifest(signed)
