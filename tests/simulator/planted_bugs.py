@@ -176,7 +176,7 @@ def acknowledge_round_before_write(monkeypatch):
 
 
 def rejoin_without_round(monkeypatch):
-    monkeypatch.setattr(startup, "is_committee_always_fenced", lambda memberships: True)
+    monkeypatch.setattr(startup, "can_committee_admit", lambda *arguments: True)
 
 
 def ignore_reported_proposals(monkeypatch):

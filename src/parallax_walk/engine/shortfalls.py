@@ -56,6 +56,9 @@ class _Census:
             self._writable |= {site for site in view.reachable if known[site].is_catching_up}
         self._witnesses = topology.get_witnesses()
         self._lost = self._writable - self._witnesses
+        self._restored = {
+            site for site in self._lost if decode_extensions(known[site]).may_have_run
+        }
         # The members that are not reachable, or cannot write.
         self._absent = view.members - self._writable - self._witnesses
 
@@ -98,12 +101,13 @@ class _Census:
 
     def _find_witness_shortfall(self) -> Shortfall | None:
         sites, memberships = self._witnesses, self._memberships
-        if (
-            self._state.anchor.is_founding
-            or quorums.is_committee_always_fenced(memberships)
-            or quorums.has_witness_quorum(memberships[:1], sites)
-        ):
-            # Those that lost state are about to rejoin.
+        # These have lost state, and are about to rejoin.
+        sites |= {
+            site
+            for site in self._lost
+            if quorums.can_committee_admit(memberships, site in self._restored)
+        }
+        if self._state.anchor.is_founding or quorums.has_witness_quorum(memberships[:1], sites):
             sites |= self._writable
         if not (count := self._count_missing(quorums.get_witness_quorum_size, sites)):
             return None
@@ -152,8 +156,7 @@ class _Census:
 
     def _can_replace_with_every_member(self) -> bool:
         """If all members answer, enrolled disks that have never rejoined count like intact ones."""
-        known = self._context.topology.advertisements
-        restored = {site for site in self._lost if decode_extensions(known[site]).may_have_run}
+        restored = self._restored
         possible_sites = self._witnesses | self._absent | self._lost
         return (
             restored.isdisjoint(dict(self._state.anchor.child_acceptors))

@@ -59,6 +59,21 @@ def is_committee_always_fenced(memberships: list[frozenset[int]]) -> bool:
     return absent_count < get_quorum_size(get_committee_size(min(map(len, memberships))))
 
 
+def can_committee_admit(memberships: list[frozenset[int]], is_restored: bool) -> bool:
+    """Return whether the acceptors' replies prove that a disk without state forgot no promise.
+
+    A wiped or restored disk may also have forgotten a recovery, which fences only a majority.
+    """
+    if not is_restored:
+        return is_committee_always_fenced(memberships)
+    sizes = [get_witness_quorum_size(len(item)) for item in memberships]
+    absent_count = min(
+        sum(map(len, memberships)) - sum(sizes), len(frozenset().union(*memberships)) - max(sizes)
+    )
+    quorum_size = get_quorum_size(get_committee_size(min(map(len, memberships))))
+    return absent_count < quorum_size and is_committee_always_fenced(memberships)
+
+
 def list_voting_memberships(record: Record, manifest_list: MemberList) -> list[frozenset[int]]:
     """Like `list_memberships`, but use the manifest's list if an acceptor is in no other yet."""
     memberships = list_memberships(record, manifest_list)

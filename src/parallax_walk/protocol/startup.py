@@ -22,7 +22,7 @@ from parallax_walk.protocol.learning import (
 )
 from parallax_walk.protocol.messages import AncestryReply
 from parallax_walk.protocol.outputs import AdvertiseVoter, Ready, RequestAncestry
-from parallax_walk.protocol.quorums import is_committee_always_fenced, list_voting_memberships
+from parallax_walk.protocol.quorums import can_committee_admit, list_voting_memberships
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.rejoin import Identity
 from parallax_walk.protocol.state import ReplicaState
@@ -86,7 +86,7 @@ def finish_rejoin(ready: Ready, environment: Environment) -> None:
     A disk that lost state may have forgotten an acknowledgment, so it needs a certificate that was
     the newest after the start. It may have forgotten a promise, so it needs proof that the
     committee was not replaced. A round gives that. So does the committee itself, if a replacement
-    would have fenced it.
+    or a recovery would have fenced it.
     """
     state, acknowledged = ready.state, ready.state.witness.acknowledged.anchor
     if not state.has_rejoined and state.lease and was_newest(state, state.witnessed):
@@ -94,8 +94,9 @@ def finish_rejoin(ready: Ready, environment: Environment) -> None:
     is_unreplaced = (
         state.lease is not None
         or acknowledged.is_founding
-        or is_committee_always_fenced(
-            list_voting_memberships(acknowledged, environment.member_list)
+        or can_committee_admit(
+            list_voting_memberships(acknowledged, environment.member_list),
+            state.identity.is_restored,
         )
     )
     if state.identity.has_lost_state and (

@@ -37,8 +37,14 @@ def has_quorums(simulation: Simulation, connected: Set[int], writable: Set[int])
     can_replace = (has_all and is_intact) or (has_answers and (has_all or not anchor.is_founding))
     can_replace &= has_threshold([members], writable, get_answer_count)
     # New acceptors save nothing if the members without state can never count again.
-    can_admit = anchor.is_founding or absent_count < quorum_size
-    can_replace &= can_admit or has_threshold(memberships[:1], counted, get_witness_count)
+    admitted = counted | (unrestored if absent_count < quorum_size else set())
+    # A restored disk may have forgotten a recovery, which misses the members beyond a majority.
+    sizes = [get_witness_count(len(item)) for item in memberships]
+    missed_count = min(
+        sum(map(len, memberships)) - sum(sizes), len(set().union(*memberships)) - max(sizes)
+    )
+    can_admit = anchor.is_founding or max(absent_count, missed_count) < quorum_size
+    can_replace &= can_admit or has_threshold(memberships[:1], admitted, get_witness_count)
 
     unfenced = {site for site in writable if not states[site].awaits_replacement}
     acceptors = [voter for voter in committee if voter.site in unfenced]
@@ -48,6 +54,6 @@ def has_quorums(simulation: Simulation, connected: Set[int], writable: Set[int])
         for voter in acceptors
     )
     can_certify = len(acceptors) >= quorum_size and continuous_count > len(committee) - quorum_size
-    can_rejoin = can_admit or has_threshold(memberships[:1], counted & unfenced, get_witness_count)
+    can_rejoin = can_admit or has_threshold(memberships[:1], admitted & unfenced, get_witness_count)
     can_witness = can_rejoin and has_threshold(memberships, unfenced, get_witness_count)
     return can_replace or (can_certify and can_witness)
