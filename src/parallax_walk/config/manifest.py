@@ -8,7 +8,7 @@ from parallax_walk.config.evaluation import EvaluationSettings
 from parallax_walk.config.governance import VersionOrder
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.protocol.records import Entry, Position, Record
+from parallax_walk.protocol.records import Entry, MemberList, Position, Record
 from parallax_walk.protocol.versions import RunStart, Version
 
 MANIFEST_FORMAT_VERSION = 1
@@ -164,6 +164,11 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def identifier(self) -> ManifestIdentifier:
         return ManifestIdentifier(self.serial, self.digest)
+
+    @property
+    def member_list(self) -> MemberList:
+        removed_sites = tuple(index for index, site in enumerate(self.sites) if site.removed)
+        return MemberList(len(self.sites), removed_sites)
 
     @property
     def runs(self) -> dict[int, RunModel]:

@@ -66,8 +66,7 @@ class Context:
         # An estimate of the encoded size of complete weights, in bytes.
         self.snapshot_size = manifest.model.parameter_count
         self.site_keys = [site.public_keys for site in manifest.sites]
-        removed_sites = tuple(index for index, site in enumerate(manifest.sites) if site.removed)
-        self.member_list = MemberList(len(manifest.sites), removed_sites)
+        self.member_list = manifest.member_list
 
     @property
     def tour_orders(self) -> TourOrders:
