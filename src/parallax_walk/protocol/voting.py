@@ -35,6 +35,15 @@ def can_answer(state: ReplicaState, environment: Environment) -> bool:
     return environment.can_write and is_active(state, environment)
 
 
+def is_record_refused(record: Record, ballot: Ballot, environment: Environment) -> bool:
+    """Return whether `record` gets no vote in `ballot`, because it names too few acceptors.
+
+    A later ballot adopts such a record only if an acceptor has accepted it. It may then be
+    committed, and no other record can have its slot.
+    """
+    return record.ballot == ballot and is_committee_too_small(record, environment)
+
+
 def receive_proposal(
     ready: Ready, environment: Environment, origin: int, proposal: Proposal, is_repeat: bool
 ) -> None:
@@ -68,9 +77,7 @@ def accept_latest(
             continue
         if is_batching and not ends_batch(record):
             continue
-        # A later ballot adopts such a record only if an acceptor has accepted it, as releases up
-        # to 0.4.0 did. It may then be committed, and no other record can have its slot.
-        if record.ballot == proposal.ballot and is_committee_too_small(record, environment):
+        if is_record_refused(record, proposal.ballot, environment):
             continue
         acceptor = accept_proposal(old, proposal, index)
         if acceptor is old:

@@ -12,7 +12,7 @@ from parallax_walk.protocol.inputs import Receive
 from parallax_walk.protocol.messages import Commit
 from parallax_walk.protocol.outputs import RecordHeartbeat
 from parallax_walk.protocol.records import Ballot, Holder
-from parallax_walk.protocol.voting import can_answer
+from parallax_walk.protocol.voting import can_answer, is_record_refused
 
 
 class SilenceTimeouts:
@@ -83,8 +83,7 @@ class Watchdog:
             self._watched_state = state
             self._silence_timeouts.decay_timeouts()
             self.restart_timeout()
-        is_refused = self._weights.update_check.blocked_hashes and not self.get_candidate_ballot()
-        if watched is None or is_refused:
+        if watched is None or (self._has_refused_record() and not self.get_candidate_ballot()):
             return True
         now = self._context.get_time()
         # Arriving weights do not count here. Otherwise a pre-vote would need a moment at which a
@@ -114,6 +113,15 @@ class Watchdog:
         return (
             idle_s <= timeouts.STOPPED_GRACE_S
             and replica.state.acceptor.chain.tail != replica.latest.chain.tail
+        )
+
+    def _has_refused_record(self) -> bool:
+        """The token moves on past a record that gets no vote, so its holders are never silent."""
+        latest, environment = self._replica.latest, self._replica.environment
+        return bool(self._weights.update_check.blocked_hashes) or any(
+            is_record_refused(entry.record, latest.ballot, environment)
+            for entry in latest.chain.entries[1:]
+            if entry.record.closes_term
         )
 
     def _is_orphaned(self) -> bool:
