@@ -1,6 +1,5 @@
 """Mutual TLS 1.3 under the consortium CA, and the manifest's checks on a peer's certificate."""
 
-import os
 import ssl
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -20,6 +19,7 @@ from parallax_walk.config.manifest_certificates import find_certificate, load_si
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.reloading import ReloadedValue
 from parallax_walk.errors import ConfigurationError, ParallaxError
+from parallax_walk.syscalls import create_memory_file
 
 _MAX_RECORD_SIZE = 16384
 
@@ -179,7 +179,7 @@ class Credentials:
             chain = load_site_chain(certificate_file, manifest)
             ca_chain = verify_ca_chain(load_certificate(ca_file), chain.ca_certificates)
             # `ssl` loads a chain only from a file, and the site's directory may be read-only.
-            with open(os.memfd_create("certificates"), "wb", buffering=0) as file:
+            with open(create_memory_file("certificates"), "wb", buffering=0) as file:
                 file.write(chain.encode_pem())
                 path = f"/proc/self/fd/{file.fileno()}"
                 contexts = {x: self._create_context(x, path, ca_chain) for x in (False, True)}

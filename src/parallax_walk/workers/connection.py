@@ -13,6 +13,7 @@ from typing import Any
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import WorkerError
+from parallax_walk.syscalls import create_memory_file, open_process, signal_process
 from parallax_walk.workers.load_watchdog import wait_for_load_failure
 from parallax_walk.workers.messages import (
     OTHER_BYTE,
@@ -62,7 +63,7 @@ class WorkerConnection:
         self._resources = contextlib.ExitStack()
         self._is_closed = False
         try:
-            self._memory_descriptor = os.memfd_create("parallax-weights")
+            self._memory_descriptor = create_memory_file("parallax-weights")
             self._resources.callback(os.close, self._memory_descriptor)
             self.buffer = WeightBuffer(self._memory_descriptor, model.parameter_count)
         except OSError as error:
@@ -106,7 +107,7 @@ class WorkerConnection:
             asyncio.get_running_loop().run_in_executor(None, self._process.wait)
         elif self._process_descriptor is not None:
             with contextlib.suppress(ProcessLookupError, PermissionError):
-                signal.pidfd_send_signal(self._process_descriptor, signal.SIGKILL)
+                signal_process(self._process_descriptor, signal.SIGKILL)
         self._resources.close()
 
     async def _watch_loading(self) -> None:
@@ -155,7 +156,7 @@ class WorkerConnection:
             # A worker in another container cannot be signaled; it exits at end of file.
             if message.pid_namespace == get_pid_namespace():
                 # Unlike a process id, the descriptor can never refer to a later process.
-                self._process_descriptor = os.pidfd_open(message.process_id)
+                self._process_descriptor = open_process(message.process_id)
                 self._resources.callback(os.close, self._process_descriptor)
                 self._process_id = message.process_id
         elif isinstance(message, Readiness) and message.error is not None:

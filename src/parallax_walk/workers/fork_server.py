@@ -20,6 +20,7 @@ from typing import NoReturn
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError, WorkerError
+from parallax_walk.syscalls import open_process
 from parallax_walk.workers.allocator import release_free_memory, zero_in_forks
 from parallax_walk.workers.messages import IDLE_BYTE, TRAINER_BYTE
 
@@ -36,7 +37,7 @@ def run_fork_server(
 
     `socket_path` appears once the model is loaded, and only this user may connect to it.
     """
-    parent = os.pidfd_open(os.getppid())
+    parent = open_process(os.getppid())
     socket_path = Path(socket_path)
     _check_socket_path(socket_path)
     # Threads do not survive a fork.
