@@ -8,6 +8,7 @@ from datetime import UTC, datetime
 import msgspec
 from cryptography import x509
 
+from parallax_walk.admin.member_lists import check_member_lists
 from parallax_walk.admin.topology import list_disconnected_sites
 from parallax_walk.admin.version_checks import check_version_orders
 from parallax_walk.config.keys import get_common_name
@@ -160,6 +161,7 @@ def push_manifest(client: Client, signed: bytes, force: bool = False) -> Manifes
             check_version_orders(client, current, manifest)
             check_rollback_target(current, manifest, client.list_versions())
             check_push_safety(current, manifest, client.get_status(), client.list_sites())
+            check_member_lists(client, current, manifest)
         client.install_manifest(signed)
     return manifest
 
