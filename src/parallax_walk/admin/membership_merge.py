@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from itertools import zip_longest
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from parallax_walk.admin.topology import list_disconnected_sites, propose_neighbors
 from parallax_walk.config.manifest import Link, Manifest, Site
@@ -47,8 +47,14 @@ def _merge_site(kept: Site, incoming: Site, original: Site | None) -> Site:
     is_incoming_newer = set(kept.public_keys) < set(incoming.public_keys)
     older, newer = (kept, incoming) if is_incoming_newer else (incoming, kept)
     retired_keys = [key for key in older.public_keys if key not in newer.public_keys]
+    # `kept` wins only in the fields that it has changed itself.
+    adopted = {
+        name: value
+        for name, value in asdict(incoming).items()
+        if original and getattr(kept, name) == getattr(original, name)
+    }
     return replace(
-        incoming if original and has_same_description(kept, original) else kept,
+        replace(kept, **adopted),
         public_keys=(*retired_keys, *newer.public_keys),
         removed=kept.removed or incoming.removed,
         move_count=max(kept.move_count, incoming.move_count),
