@@ -197,8 +197,17 @@ def load_pretrained_model(
     remedy = ""
     if model_directory is not None:
         remedy = f"copy the files of {spec.name} to {Path(model_directory, Path(spec.name).name)}"
+    change_times = _read_change_times(directory, spec)
     verify_file_hashes(directory, spec.file_hashes, remedy)
-    return load_checkpoint(spec, directory, device)
+    loaded = load_checkpoint(spec, directory, device)
+    if _read_change_times(directory, spec) != change_times:
+        raise ConfigurationError(f"the base model in {directory} changed while it was loaded")
+    return loaded
+
+
+def _read_change_times(directory: Path, spec: ModelSpec) -> list[int]:
+    paths = (directory / name for name in spec.file_hashes)
+    return [path.stat().st_ctime_ns for path in paths if path.exists()]
 
 
 def list_tokenizer_files(directory: Path) -> list[str]:
@@ -247,6 +256,8 @@ def _load_directory(
         output_loading_info=True,
         # Reports a mismatch in `loading_info`, instead of an exception that names no tensor.
         ignore_mismatched_sizes=True,
+        # Such a checkpoint's scales are not among the tensors that are copied below.
+        disable_mmap=get_quantization_method(config) == "bitsandbytes" or None,
         **_create_dtype_options(spec, device),
     )
     names = sorted(
@@ -258,6 +269,10 @@ def _load_directory(
             f"{type(model).__name__} are missing or have another shape, such as "
             f"{', '.join(names[:3])}. Each site would fill them with different random values"
         )
+    # A tensor can be a memory map of its file, and would change when that file is overwritten.
+    for tensor in (*model.parameters(), *model.buffers()):
+        if tensor.device.type == "cpu":
+            tensor.data = tensor.data.to(device, copy=True)
     for layer in model.modules():
         # In evaluation mode on some CPUs, a 4-bit layer would repack its weights for a kernel
         # that has no backward pass.
