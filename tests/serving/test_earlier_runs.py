@@ -56,6 +56,16 @@ def test_export_and_description_name_the_model_of_their_run(start_server, step, 
     assert server.send_request("GET", f"/v1/models/parallax@{step}").json()["base_model"] == name
 
 
+def test_base_loss_is_that_of_the_current_run(start_server):
+    backend = TwoRunBackend(MODEL)
+    backend.status_changes = {"run": 2}
+    server = start_server(backend)
+    assert b"\nparallax_base_loss " not in server.send_request("GET", "/metrics").data
+    get_version = backend.get_version
+    backend.get_version = lambda *args, **options: replace(get_version(*args), run=RunStart(7, 20))
+    assert b"\nparallax_base_loss 1.5" in server.send_request("GET", "/metrics").data
+
+
 def test_follower_delivers_no_version_of_another_run_to_its_engine(start_server, tmp_path):
     server = start_server(TwoRunBackend(replace(MODEL, name="other")))
     del server.backend.weights[20]

@@ -6,13 +6,16 @@ import subprocess
 import sys
 
 import pytest
+from typer.testing import CliRunner
 
+from parallax_walk.cli.app import app
 from parallax_walk.errors import ParallaxError
 from parallax_walk.serving import follower as follower_module
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.follower import open_follower
 from parallax_walk.serving.vllm import VllmServer
-from tests.serving.fakes import FakeBackend, withdraw_version
+from tests.serving.fakes import MODEL, FakeBackend, withdraw_version
+from tests.serving.test_earlier_runs import TwoRunBackend
 from tests.serving.test_follower import get_latest_step, list_steps, publish_versions, vllm
 
 __all__ = ["vllm"]
@@ -129,6 +132,30 @@ def test_withdrawn_version_is_removed_before_the_next_download(start_server, tmp
         withdraw_version(server.backend, 10)
         assert poll_sites(follower) == [20]
     assert seen_steps == [[], []]
+
+
+def test_directory_that_an_export_has_returned_is_kept(start_server, tmp_path):
+    server = start_server()
+    with open_follower(Client(server.url), tmp_path, 1) as follower:
+        poll_sites(follower)
+        Client(server.url).export_version(tmp_path, 10)
+        publish_versions(server.backend, 20, 30)
+        poll_sites(follower)
+    assert list_steps(tmp_path) == [10, 30]
+
+
+def test_withdrawal_is_applied_although_another_run_ends_the_follower(start_server, tmp_path):
+    server = start_server(backend := TwoRunBackend(MODEL))
+    del backend.weights[20]
+    with open_follower(Client(server.url), tmp_path, 1) as follower:
+        poll_sites(follower)
+    publish_versions(backend, 20)
+    withdraw_version(backend, 10)
+    result = CliRunner().invoke(
+        app, ["export", "--follow", "-o", str(tmp_path), "--url", server.url]
+    )
+    assert "belongs to run 2" in str(result.exception)
+    assert (result.stdout, list_steps(tmp_path)) == ("withdrawn: step 10\n", [])
 
 
 def test_command_prints_a_line_for_a_withdrawal_also_after_its_restart(start_server, tmp_path):

@@ -20,6 +20,7 @@ from parallax_walk.errors import ConfigurationError, CorruptDataError
 from parallax_walk.node.provenance import STORE_KEY, Provenance, describe_privacy
 from parallax_walk.protocol.records import Entry, Kind, Visit
 from parallax_walk.serving.client import Client
+from parallax_walk.serving.model_card import verify_export
 from parallax_walk.walk.state import WalkState, add_steps, encode_walk_state
 from tests.serving.fakes import CA_CERTIFICATE, FakeBackend
 
@@ -127,3 +128,18 @@ def test_privacy_bound_covers_every_earlier_manifest(first, current, unweakened_
         unweakened_site_ids=unweakened_ids,
     )
     assert describe_privacy(manifest).epsilon == expected
+
+
+def test_repeated_export_never_mixes_two_sites_cards(start_server, tmp_path):
+    (tmp_path / "ca.crt").write_bytes(encode_certificate(CA_CERTIFICATE))
+    first, second = FakeBackend(), FakeBackend()
+    create_card = second.create_model_card
+    second.create_model_card = lambda version: replace(create_card(version), manifest_serial=2)
+    directory = Client(start_server(first).url).export_version(tmp_path)
+    other_client = Client(start_server(second).url)
+    (directory / "README.md").unlink()
+    other_client.export_version(tmp_path)
+    assert verify_export(directory, tmp_path / "ca.crt").manifest_serial == 1
+    (directory / "provenance.json").unlink()
+    with pytest.raises(ConfigurationError, match=r"differs in README\.md"):
+        other_client.export_version(tmp_path)

@@ -13,6 +13,7 @@ import zipfile
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Annotated, Any, Generic, NamedTuple, Self, TypeVar
@@ -23,10 +24,11 @@ from parallax_walk.config.user_state import get_default_state_directory
 from parallax_walk.errors import ConfigurationError, ReadRefusedError, StorageError
 from parallax_walk.evaluation.local_types import DEFAULT_NOTE_COUNT, LocalEvaluation, LocalRequest
 from parallax_walk.protocol.records import Record
-from parallax_walk.serving.durable_files import move_new_directory
+from parallax_walk.serving.durable_files import move_new_directory, protect_from_follower
 from parallax_walk.serving.step_store import StepStore
 from parallax_walk.serving.transport import (
     CONNECT_TIMEOUT_S,
+    SILENCE_TIMEOUT_S,
     SiteError,
     SitePoller,
     Transport,
@@ -323,7 +325,15 @@ class Client:
 
     def get_genesis_hash(self) -> str:
         if self._genesis_hash is None:
-            self._genesis_hash = self._get_json(f"/v1/models/{MODEL_NAME}", ModelBody).genesis_hash
+            route, timeout_s = f"/v1/models/{MODEL_NAME}", self._timeout_s
+
+            def fetch_model(url: str) -> ModelBody:
+                is_last = url == self._transport.urls[-1]
+                limit_s = timeout_s if is_last else min(timeout_s, SILENCE_TIMEOUT_S)
+                response = self._transport.send_request(url + route, timeout_s=limit_s)
+                return decode_json(response.data, ModelBody)
+
+            self._genesis_hash = self._transport.call_with_failover(fetch_model).genesis_hash
         return self._genesis_hash
 
     def _request_versions(self, url: str, genesis_hash: str) -> VersionsBody:
@@ -362,6 +372,11 @@ class Client:
         if self._site_count > 1:
             self._withdrawal_poller.start_polls(WITHDRAWAL_POLL_INTERVAL_S)
 
+    def _check_site(self, url: str) -> None:
+        """An answer can take minutes, so only the polls tell a hung site from a busy one."""
+        self._start_withdrawal_polls()
+        self._withdrawal_poller.check_site(url)
+
     def _export_adapter(
         self,
         parent: Path,
@@ -395,7 +410,7 @@ class Client:
                     shutil.rmtree(earlier_download)
                 route = f"/v1/versions/{'latest' if step is None else step}/adapter.zip{query}"
                 response = self._transport.send_request(
-                    url + route, None, headers, False, timeout_s
+                    url + route, None, headers, False, timeout_s, partial(self._check_site, url)
                 )
                 with response, tempfile.TemporaryFile(dir=staging) as archive:
                     shutil.copyfileobj(response, archive)
@@ -425,6 +440,7 @@ class Client:
             )
             if add_files is not None:
                 add_files(directory)
+            protect_from_follower(parent / directory.name)
             return move_new_directory(directory, parent / directory.name)
 
     def _request_answer(self, route: str, fields: dict[str, Any], step: int | None) -> Answer:
@@ -449,7 +465,9 @@ class Client:
                 # Wait in a site's queue only once no site has capacity.
                 headers["Prefer"] = "wait=0"
             tried_urls.add(url)
-            response = self._transport.send_request(url + route, body, headers, timeout_s=timeout_s)
+            response = self._transport.send_request(
+                url + route, body, headers, True, timeout_s, partial(self._check_site, url)
+            )
             parsed = decode_json(response.data, AnswerBody)
             (choice,) = parsed.choices
             text = choice.message.content if choice.message else choice.text

@@ -3,10 +3,15 @@
 import errno
 import filecmp
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.serving.wire import CARD_FILE_NAME, PROVENANCE_FILE_NAME
+
+# The state of `export --follow`, within its output directory.
+WORK_DIRECTORY_NAME = ".parallax-follow"
 
 
 def sync_directory(directory: Path) -> None:
@@ -47,7 +52,18 @@ def move_new_directory(source: Path, destination: Path) -> Path:
             sync_directory(destination.parent)
             return destination
     existing_names = [name for name in names if (destination / name).exists()]
-    compared_names = set(existing_names) - {CARD_FILE_NAME, PROVENANCE_FILE_NAME}
+    if CARD_FILE_NAME not in existing_names and PROVENANCE_FILE_NAME in existing_names:
+        from parallax_walk.serving.model_card import render_signed_card
+
+        if text := render_signed_card(destination):
+            replace_file(source / CARD_FILE_NAME, text)
+            existing_names.remove(PROVENANCE_FILE_NAME)
+            names.remove(PROVENANCE_FILE_NAME)
+    # The signature covers the card, so another export's files can differ only as a pair.
+    card_names = {CARD_FILE_NAME, PROVENANCE_FILE_NAME}
+    compared_names = set(existing_names)
+    if card_names <= compared_names:
+        compared_names -= card_names
     _, different, unreadable = filecmp.cmpfiles(source, destination, compared_names, shallow=False)
     if different or unreadable:
         raise ConfigurationError(
@@ -58,6 +74,24 @@ def move_new_directory(source: Path, destination: Path) -> Path:
         (source / name).rename(destination / name)
     sync_directory(destination)
     return destination
+
+
+@contextmanager
+def lock_export_marker(directory: Path) -> Iterator[Path]:
+    """Yield the path of the file that keeps a follower from deleting the export `directory`."""
+    import fcntl
+
+    work_directory = directory.parent / WORK_DIRECTORY_NAME
+    with (work_directory / "export-lock").open("a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield work_directory / f"{directory.name}.exported"
+
+
+def protect_from_follower(directory: Path) -> None:
+    """A follower that has created `directory`, or is about to, then leaves it to the user."""
+    if os.name == "posix" and (directory.parent / WORK_DIRECTORY_NAME).is_dir():
+        with lock_export_marker(directory) as marker:
+            replace_file(marker, b"")
 
 
 def _sync_file(path: Path) -> None:

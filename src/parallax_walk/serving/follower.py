@@ -15,13 +15,18 @@ import msgspec
 
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.serving.client import Client, SiteVersions, read_weights_hashes
-from parallax_walk.serving.durable_files import move_new_directory, replace_file, sync_directory
+from parallax_walk.serving.durable_files import (
+    WORK_DIRECTORY_NAME,
+    lock_export_marker,
+    move_new_directory,
+    replace_file,
+    sync_directory,
+)
 from parallax_walk.serving.transport import SiteError, SitePoller
 from parallax_walk.serving.vllm import VllmServer
 from parallax_walk.serving.wire import format_adapter_name
 
 LINK_NAME = "latest"
-WORK_DIRECTORY_NAME = ".parallax-follow"
 # The longest wait for one site's list while another site has sent its own.
 SITE_POLL_TIMEOUT_S = 5.0
 # The longest wait for a site to fetch a version that precedes the listed ones.
@@ -252,8 +257,10 @@ class Follower:
         if (self._directory / LINK_NAME).resolve() == path.resolve():
             return
         shutil.rmtree(self._staging, ignore_errors=True)
-        if path.exists():
-            shutil.rmtree(path.rename(self._staging))
+        with lock_export_marker(path) as marker:
+            if path.exists() and not marker.exists():
+                path.rename(self._staging)
+        shutil.rmtree(self._staging, ignore_errors=True)
         self._state.created_steps.remove(step)
         self._store_state()
 

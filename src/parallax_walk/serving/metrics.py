@@ -19,15 +19,18 @@ from parallax_walk.status import NodeStatus, VersionStatus
 
 
 def list_learning_gauges(
-    status: NodeStatus, versions: list[VersionStatus]
+    status: NodeStatus, versions: list[VersionStatus], base_step: int | None = 0
 ) -> dict[str, tuple[float, str]]:
     """A value that is not known yet has no sample."""
     best = next((item for item in versions if item.is_best), None)
-    losses = {item.step: item.held_out_loss for item in versions}
+    losses: dict[int | None, float | None] = {item.step: item.held_out_loss for item in versions}
     visit = status.contribution
     gauges = {
-        "served_loss": (losses.get(max(losses, default=0)), "Loss of the newest version."),
-        "base_loss": (losses.get(0), "Loss of the base model."),
+        "served_loss": (
+            versions[-1].held_out_loss if versions else None,
+            "Loss of the newest version.",
+        ),
+        "base_loss": (losses.get(base_step), "Loss of the base model."),
         "best_loss": (best.held_out_loss if best else None, "Loss of the best version."),
         "best_step": (best.step if best else None, "Step of the best version."),
         "consecutive_held_versions": (
@@ -101,7 +104,8 @@ class NodeCollector(Collector):
         }
         if version := self._backend.get_version():
             gauges["served_step"] = (version.step, "Step of the newest version on this site.")
-        gauges |= list_learning_gauges(status, self._backend.list_versions())
+        versions = self._backend.list_versions()
+        gauges |= list_learning_gauges(status, versions, self._find_base_step(versions, status.run))
         if status.certificate_expiry is not None:
             gauges["certificate_expiry_timestamp_seconds"] = (
                 status.certificate_expiry.timestamp(),
@@ -113,6 +117,12 @@ class NodeCollector(Collector):
         for name, count in sorted(status.counters.items()):
             events.add_metric([name], count)
         yield events
+
+    def _find_base_step(self, versions: list[VersionStatus], run: int | None) -> int | None:
+        """Return the step of the untrained adapter with which `run` started, if it is stored."""
+        step = next((item.step for item in versions if item.run == run), None)
+        version = None if step is None else self._backend.get_version(step, renews_lease=False)
+        return step if version is not None and version.update_count == 0 else None
 
 
 class Metrics:

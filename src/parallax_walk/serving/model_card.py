@@ -85,6 +85,14 @@ def read_unverified_card(directory: Path) -> ModelCard | None:
     return _read_envelope(path)[2] if _is_provenance_file(path) else None
 
 
+def render_signed_card(directory: Path) -> bytes | None:
+    """Return the README.md that the signature in `directory` covers, if it can be reproduced."""
+    if (card := read_unverified_card(directory)) is None:
+        return None
+    text = render_card(card).encode()
+    return text if hashlib.sha256(text).hexdigest() == card.files.get(CARD_FILE_NAME) else None
+
+
 def _is_provenance_file(path: Path) -> bool:
     return path.is_file() and path.stat().st_size <= MAX_PROVENANCE_BYTES
 

@@ -1,5 +1,6 @@
 """Sends the client's HTTP requests, and fails over between sites."""
 
+import itertools
 import os
 import threading
 import time
@@ -21,6 +22,9 @@ CONNECT_TIMEOUT_S = 3.0
 MAX_POOL_SIZE = 256
 RETRY_INTERVAL_S = 1.0
 RETRYABLE_STATUSES = (429, 503)
+# A request leaves a site that has answered no poll for this long, if another site answers.
+SILENCE_TIMEOUT_S = 15.0
+SILENCE_CHECK_INTERVAL_S = 1.0
 
 
 class SiteError(ParallaxError):
@@ -87,12 +91,19 @@ def _start_call(function: Callable[[], Result]) -> Future[Result]:
         raise ParallaxError(f"the client's process {THREAD_LIMIT_MESSAGE} ({error})") from None
 
 
-def _call_with_timeout(function: Callable[[], Result], timeout_s: float) -> Result:
+def _call_with_timeout(
+    function: Callable[[], Result], timeout_s: float, check_site: Callable[[], None] | None
+) -> Result:
     """A socket's timeout restarts with every received segment, so it is no deadline."""
-    try:
-        return _start_call(function).result(timeout_s)
-    except TimeoutError:
-        raise _DeadlineError from None
+    deadline, future = time.monotonic() + timeout_s, None
+    while (remaining_s := deadline - time.monotonic()) > 0:
+        if check_site is not None:
+            check_site()
+            remaining_s = min(remaining_s, SILENCE_CHECK_INTERVAL_S)
+        future = future or _start_call(function)
+        if wait([future], remaining_s).done:
+            return future.result()
+    raise _DeadlineError
 
 
 class Transport:
@@ -139,11 +150,13 @@ class Transport:
         headers: Mapping[str, str] | None = None,
         preload_content: bool = True,
         timeout_s: float | None = None,
+        check_site: Callable[[], None] | None = None,
     ) -> urllib3.BaseHTTPResponse:
         """POST `body`, or GET if it is None. Raise SiteError unless the status is 200.
 
         The timeout limits the whole request. For a POST without `timeout_s`, and for content that
-        is not preloaded, it limits each period without progress.
+        is not preloaded, it limits each period without progress. `check_site` is called before and
+        during the wait for the response, and ends it by raising.
         """
         send = partial(
             self._get_pool().request,
@@ -155,7 +168,8 @@ class Transport:
             timeout=urllib3.Timeout(connect=CONNECT_TIMEOUT_S, read=timeout_s or self._timeout_s),
         )
         is_upload = body is not None and timeout_s is None
-        response = send() if is_upload else _call_with_timeout(send, timeout_s or self._timeout_s)
+        timeout_s = timeout_s or self._timeout_s
+        response = send() if is_upload else _call_with_timeout(send, timeout_s, check_site)
         if response.status == 200:
             return response
         try:
@@ -176,7 +190,7 @@ class Transport:
         `retry_timeout_s` has passed.
         """
         deadline = time.monotonic() + self._retry_timeout_s
-        while True:
+        for round_index in itertools.count():
             failures: dict[str, SiteError] = {}
             first_index = self._preferred_index
             for offset in range(len(self.urls)):
@@ -195,9 +209,13 @@ class Transport:
                     return result
             failure = combine_failures(failures)
             is_late = time.monotonic() + RETRY_INTERVAL_S > deadline
+            if round_index == 0 and len(self.urls) > 1 and self._retry_timeout_s:
+                # Only the second round waits in a site's queue, however long the first has taken.
+                is_late &= all(error.code != "overloaded" for error in failures.values())
             if is_late or not isinstance(failure, ReadRefusedError):
-                raise failure
+                break
             time.sleep(RETRY_INTERVAL_S)
+        raise failure
 
     def call_site(self, attempt: Callable[[str], Result], url: str) -> Result:
         """Call `attempt` with `url`, and raise a failed connection as SiteError."""
@@ -244,6 +262,17 @@ class _Poll(NamedTuple):
     start_time: float
     # The site's poll before this one, which has finished.
     previous: Future | None
+    # The start of the first of the consecutive polls that the site has not responded to.
+    silence_start_time: float
+
+    @property
+    def has_response(self) -> bool:
+        """Whether the last finished poll has one, which may be a refusal."""
+        future = self.future if self.future.done() else self.previous
+        if future is None:
+            return False
+        error = future.exception()
+        return error is None or (isinstance(error, SiteError) and error.status is not None)
 
 
 class SitePoller(Generic[Result]):
@@ -274,7 +303,22 @@ class SitePoller(Generic[Result]):
                 last, now = self._polls.get(url), time.monotonic()
                 if last is None or (last.future.done() and now >= last.start_time + interval_s):
                     call = partial(self._transport.call_site, self._fetch, url)
-                    self._polls[url] = _Poll(_start_call(call), now, last and last.future)
+                    since = now if last is None or last.has_response else last.silence_start_time
+                    self._polls[url] = _Poll(_start_call(call), now, last and last.future, since)
+
+    def check_site(self, url: str) -> None:
+        """Raise SiteError if `url` has stopped responding to polls, and another site has not."""
+        polls, now = dict(self._polls), time.monotonic()
+
+        def is_silent(poll: _Poll) -> bool:
+            is_overdue = (
+                now - poll.start_time >= SILENCE_CHECK_INTERVAL_S and not poll.future.done()
+            )
+            return is_overdue and now - poll.silence_start_time >= SILENCE_TIMEOUT_S
+
+        has_alternative = any(item.has_response and not is_silent(item) for item in polls.values())
+        if url in polls and is_silent(polls[url]) and has_alternative:
+            raise SiteError(f"no response to any request for {SILENCE_TIMEOUT_S:g} s")
 
     def wait_for_polls(self) -> None:
         for poll in list(self._polls.values()):
