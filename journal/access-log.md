@@ -43,3 +43,17 @@ fallback for kernels without it, and the result is kept for the connection.
 
 An exported adapter answers without the log, and allows attacks that the API does not. Existing analyst keys
 therefore lose the download until the operator grants it. Operators keep it.
+
+## What a full log deletes
+
+Separate categories kept a client without a key from erasing queries, but one analyst could still erase all others' with 1.7 million of their own.
+
+| Option | Result |
+|---|---|
+| Refuse queries instead of deleting young records | One key could stop the API for everyone |
+| A series of files for each identity | No bound on the files under single sign-on, and one fsync for each identity |
+| Always delete from the largest identity | Fairest, but each rotation would read all 512 MB in the node's process |
+| **Merge the two oldest files, with max-min fair shares of one file** | Chosen. With one identity it equals the deletion |
+
+A merge of two files of 32 MB and 112,000 records each took 0.6 s, once for every 112,000 queries. Requests wait for it. It protects a sixteenth of the
+space, so a flood still removes a busy analyst's older records. No bounded log can keep them all.

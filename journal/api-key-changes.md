@@ -13,7 +13,7 @@ TLS, the node only logged a warning.
 | SIGHUP or a `reload` command | A step that can be forgotten, as the restart was |
 | A timer | The check runs in a thread, because the disk may hang. That is one thread a second on every idle node |
 | inotify | Needs a watch on the directory too, for editors and mounted secrets that replace the file |
-| **At a request, if the last check is a second old** | No idle cost, and no request is judged by older keys unless the disk hangs. It reuses the class that reloads TLS files |
+| **At a request, if the last check is a second old** | No idle cost, and no request is judged by older keys. It reuses the class that reloads TLS files |
 
 None was timed; they differ in behavior. A file that does not parse could keep the old keys, as a broken
 certificate does. But the likeliest broken edit is the removal itself, so the node answers 503. Only `site_id` and `api.keys`

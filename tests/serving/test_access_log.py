@@ -1,22 +1,26 @@
 """The access log, the download permission and keys that expire."""
 
+import asyncio
 import json
 import os
 import pwd
+import socket
 import threading
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from typer.testing import CliRunner
+from urllib3.exceptions import ProtocolError
 
 from parallax_walk.cli.app import app
 from parallax_walk.config.api_config import ApiKey
 from parallax_walk.serving import access_files, access_log
-from parallax_walk.serving.access_files import append_lines, list_files, read_records
+from parallax_walk.serving.access_files import AccessRecord, append_lines, list_files, read_records
 from parallax_walk.serving.wire import hash_api_key
 from tests.serving.fakes import API_KEYS, wait_until
 
@@ -126,6 +130,87 @@ def test_nothing_leaves_or_changes_without_its_record(start_server, monkeypatch,
     assert responses[-1].data != b"signed anew"
     wait_until(lambda: server.post_completion().status == 200)
     assert [record.route for record in list_records(server, "operator")] == ["GET /admin/manifest"]
+
+
+def test_unauthorized_request_is_a_refusal_also_if_its_client_disconnects(
+    start_server, monkeypatch
+):
+    server, is_waiting = start_server(keys=API_KEYS), threading.Event()
+
+    async def wait_for_disconnect():
+        is_waiting.set()
+        await asyncio.Event().wait()
+
+    connection = SimpleNamespace(wait_for_slice=wait_for_disconnect)
+    monkeypatch.setattr("parallax_walk.serving.server.get_connection", lambda _: connection)
+    with socket.create_connection(("127.0.0.1", server.server.port)) as client:
+        client.sendall(f"GET {ADAPTER_PATH} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+        assert is_waiting.wait(60)
+    wait_until(lambda: list_records(server, "refusal") or list_records(server, "download"))
+    assert [(r.status, r.error) for r in list_records(server, "refusal")] == [
+        (499, "invalid_api_key")
+    ]
+
+
+def test_refusals_of_the_dashboard_page_are_recorded(start_server):
+    expired = ApiKey("old", hash_api_key("old-key"), expires_at=datetime.now(UTC))
+    server = start_server(keys=(*API_KEYS, expired))
+    for api_key, expected_status in (("wrong", 401), ("old-key", 401), ("analyst-key", 200)):
+        response = server.send_request("GET", "/", headers={"Authorization": f"Bearer {api_key}"})
+        assert (response.status, response.data[:9]) == (expected_status, b"<!doctype")
+        assert response.headers["Content-Type"].startswith("text/html")
+    errors = [record.error for record in list_records(server, "refusal")]
+    assert errors == ["invalid_api_key", "expired_api_key"]
+
+
+def test_answer_that_is_cut_off_gets_a_correction(start_server, monkeypatch):
+    async def fail_write(*arguments):
+        raise ConnectionResetError
+
+    monkeypatch.setattr("parallax_walk.serving.body_writer.write_data", fail_write)
+    server = start_server()
+    with pytest.raises(ProtocolError):
+        server.post_completion(prompt="a" * 20_000)
+    wait_until(lambda: [record.status for record in list_records(server, "query")] == [499])
+
+
+def test_node_with_an_unwritable_log_is_not_ready_from_its_start(start_server, tmp_path):
+    (tmp_path / "file").touch()
+    server = start_server(access_log_directory=str(tmp_path / "file" / "log"))
+    wait_until(lambda: server.send_request("GET", "/readyz").status == 503)
+    (tmp_path / "file").unlink()
+    wait_until(lambda: server.send_request("GET", "/readyz").status == 200)
+
+
+def test_log_is_true_and_counts_every_request_after_a_failure(start_server, monkeypatch):
+    monkeypatch.setattr(access_log, "RETRY_INTERVAL_S", 0.01)
+    monkeypatch.setattr(access_log, "MAX_PENDING_LINES", 1)
+    is_repaired = threading.Event()
+
+    def append_after_repair(*arguments):
+        if not is_repaired.is_set():
+            raise OSError("no space left")
+        append_lines(*arguments)
+
+    monkeypatch.setattr(access_log, "append_lines", append_after_repair)
+    server = start_server(keys=API_KEYS)
+    statuses = [server.post_completion(headers).status for headers in [ANALYST] * 4 + [None] * 3]
+    assert statuses == [503] * 4 + [401] * 3
+    is_repaired.set()
+    wait_until(lambda: len(list_records(server, "refusal")) == 3)
+    assert [record.status for record in list_records(server, "query")] == [503]
+    totals = [(record.identity, record.count) for record in list_records(server, "refusal")]
+    assert totals == [(ANALYST_NAME, 1), (ANALYST_NAME, 2), (None, 3)]
+
+
+def test_flood_of_one_identity_leaves_the_records_of_others(tmp_path):
+    for index, identity in enumerate(["first", "second", *["flood"] * 400]):
+        record = AccessRecord(datetime.now(UTC), str(index), "", "", identity, 200)
+        append_lines(tmp_path, "query", msgspec.json.encode(record) + b"\n", 64_000)
+    first, second, *others = read_records(tmp_path, "query", pytest.fail)
+    assert (first.identity, second.identity) == ("first", "second")
+    assert [int(record.id) for record in others] == list(range(402 - len(others), 402))
+    assert 14_000 < sum(path.stat().st_size for path in tmp_path.iterdir()) <= 16_000
 
 
 def test_concurrent_queries_each_get_one_record(start_server):

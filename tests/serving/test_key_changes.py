@@ -2,6 +2,7 @@
 
 import os
 import socket
+import threading
 
 import msgspec
 import pytest
@@ -12,7 +13,7 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.serving.listener import parse_listen_address
 from parallax_walk.serving.local_users import find_socket_owner
 from parallax_walk.serving.wire import hash_api_key
-from tests.serving.fakes import API_KEYS
+from tests.serving.fakes import API_KEYS, wait_until
 
 OTHER_USER_ID = 65534
 
@@ -50,6 +51,59 @@ def test_removal_of_the_last_key_admits_nobody(start_server, config_path):
     assert get_statuses(server, "unknown", "first") == [401, 200]
     write_keys(config_path)
     assert get_statuses(server, "unknown", "first") == [401, 401]
+
+
+@pytest.mark.parametrize("is_added_later", [False, True])
+def test_removal_of_the_last_key_outlasts_a_restart(
+    start_server, config_path, monkeypatch, is_added_later
+):
+    monkeypatch.setattr("parallax_walk.serving.access.MARKER_WRITE_TIMEOUT_S", 60)
+    directory = config_path.with_name("log")
+    options = {"source_file": str(config_path), "access_log_directory": str(directory)}
+    write_keys(config_path)
+    server = start_server(**options, keys=() if is_added_later else API_KEYS)
+    if is_added_later:
+        write_keys(config_path, first="operator")
+        assert get_statuses(server, "first") == [200]
+    server.close()
+    write_keys(config_path)
+    server = start_server(**options)
+    assert get_statuses(server, "unknown") == [401]
+    write_keys(config_path, second="operator")
+    assert get_statuses(server, "second") == [200]
+    server.close()
+    write_keys(config_path)
+    (directory / "keys-required").unlink()
+    assert get_statuses(start_server(**options), "unknown") == [200]
+
+
+def test_keys_work_again_once_a_link_names_the_earlier_file(start_server, config_path):
+    valid, invalid = config_path.with_name("valid"), config_path.with_name("invalid")
+    write_keys(valid, kept="operator")
+    invalid.write_text("[[api.keys]")
+    config_path.symlink_to(valid)
+    server = start_server(source_file=str(config_path))
+    for target, expected in ((valid, 200), (invalid, 503), (valid, 200)):
+        config_path.unlink()
+        config_path.symlink_to(target)
+        assert get_statuses(server, "kept") == [expected]
+
+
+def test_no_key_works_while_the_file_hangs(start_server, config_path, monkeypatch):
+    write_keys(config_path, kept="operator", removed="operator")
+    server, is_readable = start_server(source_file=str(config_path)), threading.Event()
+    assert get_statuses(server, "removed") == [200]
+    with monkeypatch.context() as patch:
+        patch.setattr("parallax_walk.config.reloading.RELOAD_TIMEOUT_S", 0.01)
+        patch.setattr("parallax_walk.serving.access.KEY_CHECK_TIMEOUT_S", 0.01)
+        patch.setattr(
+            "parallax_walk.config.reloading._get_file_version", lambda _: is_readable.wait()
+        )
+        write_keys(config_path, kept="operator")
+        statuses = get_statuses(server, "removed", "kept")
+        is_readable.set()
+    assert statuses == [503, 503]
+    wait_until(lambda: get_statuses(server, "removed", "kept") == [401, 200])
 
 
 def test_no_key_works_while_the_file_is_invalid(start_server, config_path):

@@ -7,6 +7,7 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from types import SimpleNamespace
 
 import jwt
 import pytest
@@ -29,10 +30,14 @@ class IssuerHandler(BaseHTTPRequestHandler):
         issuer = self.server
         issuer.paths.append(self.path)
         keys = [convert_key(key.public_key()) | {"kid": name} for name, key in issuer.keys.items()]
+        keys = [*issuer.leading_keys, *keys, *issuer.trailing_keys]
+        issuer.proxy_credentials.append(self.headers["Proxy-Authorization"])
         discovery = {"issuer": issuer.url, "jwks_uri": f"{issuer.url}/keys"} | issuer.changes
         self.send_response(issuer.status)
         self.end_headers()
-        self.wfile.write(json.dumps({"keys": keys} if self.path == "/keys" else discovery).encode())
+        self.wfile.write(
+            json.dumps({"keys": keys} if self.path.endswith("/keys") else discovery).encode()
+        )
 
     def log_message(self, *arguments):
         pass
@@ -43,6 +48,7 @@ class Issuer(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", port), IssuerHandler)
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.keys, self.changes, self.paths, self.status = {"first": RSA_KEY}, {}, [], 200
+        self.leading_keys, self.trailing_keys, self.proxy_credentials = [], [], []
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
 
     def create_token(self, key=RSA_KEY, key_id="first", **changes):
@@ -60,7 +66,7 @@ def convert_key(key):
 
 
 def get_algorithm(key):
-    return "ES256" if key is EC_KEY else "RS256"
+    return "ES256" if hasattr(key, "curve") else "RS256"
 
 
 @pytest.fixture
@@ -151,6 +157,50 @@ def test_keys_rotate_and_outlast_an_outage(start_server, issuer, monkeypatch):
     assert [get_status(server, token) for token in (new, new, old)] == [200, 200, 503]
     monkeypatch.setattr(oidc, "MAX_KEY_AGE_S", 0)
     assert [get_status(server, token) for token in (new, "analyst-key")] == [503, 200]
+
+
+def test_old_failure_does_not_admit_a_removed_key(start_server, issuer, monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(oidc, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    server, token = start_server(oidc=OidcConfig(issuer.url, "parallax")), issuer.create_token()
+    assert get_status(server, token) == 200
+    issuer.status = 500
+    assert get_status(server, issuer.create_token(key_id="unknown")) == 503
+    issuer.status, issuer.keys = 200, {"second": EC_KEY}
+    clock.now += oidc.REFRESH_INTERVAL_S + 1
+    assert get_status(server, token) == 401
+
+
+@pytest.mark.parametrize("key_id", ["first", None])
+def test_key_id_may_be_listed_several_times(start_server, issuer, key_id):
+    others = [(RSA_KEY, {"alg": "RS512"}), (EC_KEY, {}), (OTHER_RSA_KEY, {})]
+    keys = [convert_key(key.public_key()) | {"kid": "first"} | fields for key, fields in others]
+    issuer.leading_keys = issuer.trailing_keys = keys
+    server = start_server(oidc=OidcConfig(issuer.url, "parallax"))
+    tokens = [issuer.create_token(key, key_id) for key in (RSA_KEY, EC_KEY)]
+    tokens += [issuer.create_token(ec.generate_private_key(ec.SECP256R1()), key_id)]
+    tokens += [issuer.create_token(key_id=key_id, aud="other")]
+    assert [get_status(server, token) for token in tokens] == [200, 200, 401, 401]
+
+
+def test_proxy_gets_its_password_and_no_message_has_it(issuer):
+    """The issuer is also the proxy."""
+    proxy_url = issuer.url.replace("//", "//node:s%C3%A9cret%40@")
+    assert oidc.fetch_signing_keys(OidcConfig(issuer.url, "parallax", proxy_url=proxy_url))
+    expected = f"Basic {base64.b64encode('node:sécret@'.encode()).decode()}"
+    assert issuer.proxy_credentials == [expected] * 2
+    invalid_url = issuer.url.replace("//", "//node:secret/@")
+    with pytest.raises(ConfigurationError, match="proxy_url is invalid") as error:
+        oidc.fetch_signing_keys(OidcConfig(issuer.url, "parallax", proxy_url=invalid_url))
+    assert "secret" not in str(error.value)
+
+
+def test_name_with_a_lone_surrogate_is_recorded(start_server, issuer):
+    server = start_server(oidc=OidcConfig(issuer.url, "parallax"))
+    token = issuer.create_token(preferred_username="a\ud800")
+    assert server.post_completion({"Authorization": f"Bearer {token}"}).status == 200
+    [record] = read_records(Path(server.config.access_log_directory), "query", pytest.fail)
+    assert record.identity == r"oidc:a\ud800#u1"
 
 
 def test_limits_apply_to_a_user_across_tokens(start_server, issuer):

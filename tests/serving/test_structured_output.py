@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import warnings
 from typing import Annotated, Literal
 
 import pytest
@@ -37,6 +38,8 @@ def test_clients_get_valid_objects_from_a_random_model(start_server, tmp_path):
     options = {"model": "parallax", "messages": MESSAGES}
     choices = chat.parse(**options, response_format=Prescription, n=3, seed=1).choices
     assert len({choice.message.parsed.model_dump_json() for choice in choices}) == 3
+    with warnings.catch_warnings(action="ignore"):
+        chat.create(model="parallax", messages=[*MESSAGES, choices[0].message], max_tokens=1)
     with chat.stream(**options, response_format=Dose, temperature=0) as stream:
         assert isinstance(stream.get_final_completion().choices[0].message.parsed, Dose)
     [choice] = chat.create(**options, response_format={"type": "json_object"}, max_tokens=1).choices

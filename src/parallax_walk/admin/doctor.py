@@ -47,6 +47,7 @@ from parallax_walk.notes.dataset import open_notes
 from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
 from parallax_walk.overlay.probe import ProbeResult, probe_neighbor
 from parallax_walk.overlay.tcp import is_slow_after_idle
+from parallax_walk.serving.access import KeyMarker
 from parallax_walk.serving.listener import create_tls_context, parse_listen_address
 from parallax_walk.status import REKEY_FIX
 from parallax_walk.storage.continuity import get_runtime_directory
@@ -238,6 +239,11 @@ def _check_api(config: NodeConfig) -> Check | str:
     _check_writable_directory(Path(api.access_log_directory))
     scheme = "http" if create_tls_context(api) is None else "https"
     detail = f"{scheme}://{api.listen_address}, {len(api.keys)} API keys"
+    if not (api.keys or api.oidc) and (marker := KeyMarker(api)).is_stored():
+        raise ConfigurationError(
+            "the API refuses every request, because its last key was removed; add one with "
+            f"`parallax api-key NAME`, or delete {marker.path} and restart to admit local users"
+        )
     if api.oidc is not None:
         from parallax_walk.serving.oidc import fetch_signing_keys
 

@@ -45,7 +45,7 @@ def show_access_log(
                 fields = {"category": category, **msgspec.to_builtins(record)}
                 print(msgspec.json.encode(fields).decode())
             total = totals[name]
-            total[category] += 1
+            total[category] += record.count
             total["prompt_tokens"] += record.prompt_tokens or 0
             total["completion_tokens"] += record.completion_tokens or 0
             last_times[name] = max(last_times.get(name, start), record.time)

@@ -42,6 +42,7 @@ class ReloadedValue(Generic[T]):
                 thread.start()
             except RuntimeError:
                 # The process is at its limit of threads. The next call checks the files.
+                self._check = None
                 return self.value
             self._check, self._check_deadline = check, time.monotonic() + RELOAD_TIMEOUT_S
         if (remaining_s := self._check_deadline - time.monotonic()) > 0:
@@ -50,13 +51,23 @@ class ReloadedValue(Generic[T]):
             raise errors.pop()
         return self.value
 
+    async def wait_for_check(self, timeout_s: float) -> bool:
+        """Return whether the check of `reload_value` finishes within `timeout_s` of its start."""
+        if (check := self._check) is None:
+            return False
+        remaining_s = self._check_deadline - RELOAD_TIMEOUT_S + timeout_s - time.monotonic()
+        if not check.done() and remaining_s > 0:
+            await asyncio.wait([asyncio.wrap_future(check)], timeout=remaining_s)
+        return check.done()
+
     def _load_changed_files(self, check: Future[None]) -> None:
         try:
             if (versions := self._get_file_versions()) != self._file_versions:
                 self.value, self._file_versions = self._load_value(), versions
             self._errors = []
         except Exception as error:
-            self._errors = [error]
+            # The next check loads again, also if the files return to their last valid version.
+            self._errors, self._file_versions = [error], []
         check.set_result(None)
 
     def _get_file_versions(self) -> list[object]:

@@ -8,6 +8,7 @@ import time
 import weakref
 from collections import defaultdict
 from collections.abc import Iterator, MutableMapping
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -19,15 +20,20 @@ from parallax_walk.config.api_config import ApiConfig, ApiKey
 from parallax_walk.config.loading import load_api_keys
 from parallax_walk.config.reloading import ReloadedValue
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.serving.durable_files import replace_file, sync_directory
 from parallax_walk.serving.identity import Identity
 from parallax_walk.serving.local_users import Address, find_socket_owner, is_loopback_host
 from parallax_walk.serving.responses import ApiError
 from parallax_walk.serving.wire import hash_api_key
+from parallax_walk.threads import start_call
 
 logger = logging.getLogger(__name__)
 
 # A request is authenticated against keys that `node.toml` listed at most this long before.
 KEY_CHECK_INTERVAL_S = 1.0
+# A `node.toml` that is not read within this time counts as unreadable.
+KEY_CHECK_TIMEOUT_S = 10.0
+MARKER_WRITE_TIMEOUT_S = 1.0
 
 
 class Principal:
@@ -68,6 +74,39 @@ PRINCIPAL_KEY = web.RequestKey("principal", Principal)
 IDENTITY_KEY = web.RequestKey("identity", Identity)
 
 
+class KeyMarker:
+    """A file which records that the API has required keys, and so must not open without any."""
+
+    def __init__(self, config: ApiConfig) -> None:
+        self.path = Path(config.access_log_directory, "keys-required")
+        self._write: Future[bool] | None = None
+
+    def is_stored(self) -> bool:
+        try:
+            return self.path.exists()
+        except OSError:
+            return True
+
+    async def store_marker(self) -> None:
+        """Write the file once. After a failure, the next call tries again."""
+        if self._write is None or (self._write.done() and not self._write.result()):
+            # The process can be at its limit of threads.
+            with suppress(RuntimeError):
+                self._write = write = start_call(self._write_file)
+                await asyncio.wait([asyncio.wrap_future(write)], timeout=MARKER_WRITE_TIMEOUT_S)
+
+    def _write_file(self) -> bool:
+        try:
+            self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            if not self.path.exists():
+                replace_file(self.path, b"While this file exists, every request needs a key.\n")
+                sync_directory(self.path.parent.parent)
+        except OSError:
+            # The access log reports the failure of its directory.
+            return False
+        return True
+
+
 class Authenticator:
     """Follows the keys in `source_file`. Once there was a key, every request needs one."""
 
@@ -83,13 +122,18 @@ class Authenticator:
             from parallax_walk.serving.oidc import TokenVerifier
 
             self._tokens = TokenVerifier(config.oidc)
-        self._requires_key = config.oidc is not None
-        self._has_load_error = False
+        self._marker = KeyMarker(config)
+        self._requires_key = bool(config.keys or config.oidc) or self._marker.is_stored()
+        self._has_load_error = self._is_check_overdue = False
         self._checked_at = time.monotonic()
         self._set_keys(config.keys)
         self._keys: ReloadedValue[tuple[ApiKey, ...]] | None = None
         if source_file is not None:
             self._keys = ReloadedValue([source_file], partial(self._load_keys, Path(source_file)))
+
+    async def store_requirement(self) -> None:
+        if self._requires_key:
+            await self._marker.store_marker()
 
     async def authenticate_request(self, request: web.Request) -> Principal:
         """Set IDENTITY_KEY, except for the local users of a node without keys."""
@@ -97,7 +141,7 @@ class Authenticator:
         if not self._requires_key:
             check_local_request(request)
             return self._principals["local", ""]
-        if self._has_load_error:
+        if self._has_load_error or self._is_check_overdue:
             # The edit that broke the file may have removed this request's key.
             message = "this site cannot load api.keys; its operator can run `parallax doctor`"
             raise ApiError(503, "node_unavailable", message)
@@ -114,6 +158,8 @@ class Authenticator:
             "the API key is missing or unknown; send it as 'Authorization: Bearer KEY', "
             "or set PARALLAX_API_KEY for the parallax command"
         )
+        if not self._identities and self._tokens is None:
+            message = "this site's last API key was removed; its operator can run `parallax doctor`"
         raise ApiError(401, "invalid_api_key", message)
 
     async def get_identity(self, request: web.Request) -> Identity:
@@ -134,8 +180,12 @@ class Authenticator:
         now = time.monotonic()
         if self._keys is not None and now - self._checked_at >= KEY_CHECK_INTERVAL_S:
             with suppress(ConfigurationError):
-                self._set_keys(await self._keys.reload_value())
+                await self._keys.reload_value()
+            timeout_s = KEY_CHECK_TIMEOUT_S if self._requires_key else 0.0
+            self._is_check_overdue = not await self._keys.wait_for_check(timeout_s)
+            self._set_keys(self._keys.value)
             self._checked_at = now
+            await self.store_requirement()
 
     def _load_keys(self, path: Path) -> tuple[ApiKey, ...]:
         try:

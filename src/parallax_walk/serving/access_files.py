@@ -1,9 +1,12 @@
 """The access log's format: JSON lines, in a bounded series of files for each category."""
 
 import os
+import tempfile
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 from typing import Literal, get_args
 
@@ -34,10 +37,24 @@ class AccessRecord(msgspec.Struct, omit_defaults=True):
     completion_tokens: int | None = None
     sent_bytes: int | None = None
     manifest_serial: int | None = None
+    # Above 1 if it also stands for later requests of its kind, during a failure of the disk.
+    count: int = 1
+    # Whether an earlier line with this `id` has another status.
+    is_correction: bool = False
+
+
+_RECORD_DECODER = msgspec.json.Decoder(AccessRecord)
 
 
 def list_files(directory: Path, category: Category) -> list[Path]:
     return sorted(directory.glob(f"{category}-{'[0-9]' * 9}.jsonl"))
+
+
+def check_directory(directory: Path) -> None:
+    """Raise OSError unless a file in `directory` takes a write."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with tempfile.TemporaryFile(buffering=0, dir=directory) as file:
+        file.write(b"\n")
 
 
 def append_lines(directory: Path, category: Category, lines: bytes, max_total_bytes: int) -> None:
@@ -50,7 +67,10 @@ def append_lines(directory: Path, category: Category, lines: bytes, max_total_by
         number = int(paths[-1].stem[-9:]) + 1 if paths else 1
         paths.append(directory / f"{category}-{number:09d}.jsonl")
         size = 0
-        for path in paths[:-FILES_PER_CATEGORY]:
+        for path, next_path in pairwise(paths[: 1 - FILES_PER_CATEGORY]):
+            # A full disk needs the deletion to recover.
+            with suppress(OSError):
+                _merge_files(path, next_path, max_file_bytes)
             path.unlink(missing_ok=True)
     try:
         with paths[-1].open("a+b") as file:
@@ -69,21 +89,72 @@ def append_lines(directory: Path, category: Category, lines: bytes, max_total_by
         sync_directory(directory.parent)
 
 
+def _merge_files(older: Path, newer: Path, max_bytes: int) -> None:
+    """Replace `newer` with each identity's newest lines of both, up to equal shares of the size.
+
+    One identity's flood of requests therefore never removes all records of another.
+    """
+    sizes: Counter[str | None] = Counter()
+    for identity, line in _read_owned_lines(older, newer):
+        sizes[identity] += len(line)
+    excess_sizes = {}
+    for index, (identity, size) in enumerate(reversed(sizes.most_common())):
+        kept_size = min(size, max_bytes // (len(sizes) - index))
+        excess_sizes[identity], max_bytes = size - kept_size, max_bytes - kept_size
+    temporary_path = newer.with_name(".merged")
+    try:
+        with temporary_path.open("wb") as file:
+            for identity, line in _read_owned_lines(older, newer):
+                if excess_sizes.get(identity, 0) > 0:
+                    excess_sizes[identity] -= len(line)
+                else:
+                    file.write(line)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(newer)
+        sync_directory(newer.parent)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+def _read_owned_lines(*paths: Path) -> Iterator[tuple[str | None, bytes]]:
+    for path in paths:
+        with path.open("rb") as file:
+            for line in file:
+                record = _decode_record(line)
+                yield record.identity if record else None, line.rstrip(b"\n") + b"\n"
+
+
 def read_records(
     directory: Path, category: Category, report_damage: Callable[[str], None]
 ) -> Iterator[AccessRecord]:
     """Yield the last state of each request in the order of completion, and then the unfinished."""
-    decoder = msgspec.json.Decoder(AccessRecord)
     unfinished: dict[str, AccessRecord] = {}
+    corrected_ids = {
+        record.id
+        for _, line in _read_lines(directory, category)
+        if b'"is_correction"' in line and (record := _decode_record(line))
+    }
+    for location, line in _read_lines(directory, category):
+        if (record := _decode_record(line)) is None:
+            report_damage("line {} of {} is damaged or incomplete".format(*location))
+        elif record.is_correction or record.id not in corrected_ids:
+            unfinished[record.id] = record
+            if record.status is not None:
+                yield unfinished.pop(record.id)
+    yield from unfinished.values()
+
+
+def _read_lines(directory: Path, category: Category) -> Iterator[tuple[tuple[int, Path], bytes]]:
+    """Yield each line with its number and its file."""
     for path in list_files(directory, category):
         with suppress(FileNotFoundError), path.open("rb") as file:
             for line_number, line in enumerate(file, 1):
-                try:
-                    record = decoder.decode(line)
-                except (msgspec.DecodeError, UnicodeDecodeError):
-                    report_damage(f"line {line_number} of {path} is damaged or incomplete")
-                    continue
-                unfinished[record.id] = record
-                if record.status is not None:
-                    yield unfinished.pop(record.id)
-    yield from unfinished.values()
+                yield (line_number, path), line
+
+
+def _decode_record(line: bytes) -> AccessRecord | None:
+    try:
+        return _RECORD_DECODER.decode(line)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None

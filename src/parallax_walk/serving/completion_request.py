@@ -190,10 +190,11 @@ def _refuse_parameter(name: str) -> NoReturn:
 
 
 def _check_message_fields(messages: list[Any]) -> None:
-    """Accept empty fields, which OpenAI clients send back with an earlier answer."""
+    """OpenAI clients send back an answer with empty fields, and with `content` as `parsed`."""
     for index, message in enumerate(messages):
         for name, value in message.items() if isinstance(message, dict) else ():
-            if name not in MessageBody.__struct_fields__ and value not in (None, "", [], {}):
+            is_known = name in MessageBody.__struct_fields__ or name == "parsed"
+            if not is_known and value not in (None, "", [], {}):
                 _refuse_parameter(f"messages[{index}].{name}")
 
 

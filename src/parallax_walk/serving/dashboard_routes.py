@@ -13,6 +13,7 @@ from parallax_walk.serving.record_ages import RecordAges
 from parallax_walk.serving.responses import ApiError, build_json_response
 
 STATIC_DIRECTORY = files(__package__) / "static"
+PAGE_TYPE = "text/html; charset=utf-8"
 CONTENT_TYPES = {"css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
 
 
@@ -32,16 +33,13 @@ class DashboardRoutes:
         self._assets = {asset.name: asset.read_bytes() for asset in STATIC_DIRECTORY.iterdir()}
 
     async def get_page(self, request: web.Request) -> web.Response:
-        """The page holds no data. It is also the body of the 401 response, and asks for a key."""
-        page = self._assets["index.html"]
-        response = web.Response(body=page, content_type="text/html", charset="utf-8")
-        try:
-            await self._authenticator.authenticate_request(request)
-        except ApiError as error:
-            if error.status != 401:
-                raise
-            response.set_status(401)
-            response.headers["WWW-Authenticate"] = "Bearer"
+        return web.Response(body=self._assets["index.html"], headers={"Content-Type": PAGE_TYPE})
+
+    def build_refusal(self, error: ApiError) -> web.Response:
+        """The page holds no data, so it is also the body that asks for a key or names a limit."""
+        response = error.build_response()
+        if error.status in (401, 429):
+            response.body, response.headers["Content-Type"] = self._assets["index.html"], PAGE_TYPE
         return response
 
     async def get_asset(self, request: web.Request) -> web.Response:

@@ -7,6 +7,7 @@ import time
 from datetime import UTC, datetime
 from functools import partial
 from typing import Any
+from urllib.parse import unquote
 
 import jwt
 import msgspec
@@ -16,7 +17,7 @@ from parallax_walk.config.api_config import OidcConfig, Role
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.serving.identity import Identity
 from parallax_walk.serving.local_users import is_loopback_host
-from parallax_walk.serving.responses import ApiError
+from parallax_walk.serving.responses import ApiError, escape_surrogates
 from parallax_walk.threads import call_with_timeout
 
 logger = logging.getLogger(__name__)
@@ -34,6 +35,16 @@ MIN_FETCH_INTERVAL_S = 2.0
 REFRESH_INTERVAL_S = 300.0
 # While the issuer is unreachable, its keys stay in use until they are this old.
 MAX_KEY_AGE_S = 6 * 3600.0
+# For this long after a failed fetch, a token with a known key does not wait for the next one.
+OUTAGE_EVIDENCE_S = 10.0
+
+SigningKey = dict[str, Any]
+_WRONG_KEY_ERRORS = (
+    jwt.InvalidAlgorithmError,
+    jwt.InvalidKeyError,
+    jwt.InvalidSignatureError,
+    jwt.PyJWKError,
+)
 
 
 class _Discovery(msgspec.Struct):
@@ -45,8 +56,8 @@ class _KeySet(msgspec.Struct):
     keys: list[dict[str, Any]]
 
 
-def fetch_signing_keys(config: OidcConfig) -> dict[str | None, dict[str, Any]]:
-    """Return the issuer's keys by id, or raise ConfigurationError."""
+def fetch_signing_keys(config: OidcConfig) -> list[SigningKey]:
+    """Return the issuer's keys, of which several can have one id, or raise ConfigurationError."""
     url = f"{config.issuer.rstrip('/')}/.well-known/openid-configuration"
     discovery = _fetch_document(config, url, _Discovery)
     if discovery.issuer != config.issuer:
@@ -54,7 +65,7 @@ def fetch_signing_keys(config: OidcConfig) -> dict[str | None, dict[str, Any]]:
             f"{url} names the issuer {discovery.issuer}; set api.oidc.issuer to it"
         )
     keys = _fetch_document(config, discovery.jwks_uri, _KeySet).keys
-    return {key.get("kid"): key for key in keys if key.get("use", "sig") == "sig"}
+    return [key for key in keys if key.get("use", "sig") == "sig"]
 
 
 def check_url(url: str) -> None:
@@ -68,10 +79,21 @@ def check_url(url: str) -> None:
         raise ConfigurationError(f"api.oidc needs an https URL, not {url}")
 
 
+def _create_proxy_pool(proxy_url: str, **options: Any) -> urllib3.ProxyManager:
+    """urllib3 ignores the credentials in a proxy's URL, and its errors would quote them."""
+    try:
+        parts = urllib3.util.parse_url(proxy_url)
+    except urllib3.exceptions.LocationParseError:
+        raise ValueError("api.oidc.proxy_url is invalid; percent-encode its password") from None
+    credentials = parts.auth and unquote(parts.auth, "latin-1")
+    headers = urllib3.make_headers(proxy_basic_auth=credentials)
+    return urllib3.ProxyManager(parts._replace(auth=None).url, proxy_headers=headers, **options)
+
+
 def _fetch_document(config: OidcConfig, url: str, document_type: Any) -> Any:
     check_url(url)
     create_pool = (
-        partial(urllib3.ProxyManager, config.proxy_url) if config.proxy_url else urllib3.PoolManager
+        partial(_create_proxy_pool, config.proxy_url) if config.proxy_url else urllib3.PoolManager
     )
 
     def read_document() -> bytes:
@@ -101,7 +123,7 @@ class TokenVerifier:
     def __init__(self, config: OidcConfig) -> None:
         check_url(config.issuer)
         self._config = config
-        self._keys: dict[str | None, dict[str, Any]] = {}
+        self._keys: list[SigningKey] = []
         self._success_time = self._attempt_time = -math.inf
         self._fetch: asyncio.Task[None] | None = None
         self._has_failed = False
@@ -114,16 +136,7 @@ class TokenVerifier:
             algorithm, key_id = header.get("alg"), header.get("kid")
             if algorithm not in ALGORITHMS:
                 raise jwt.InvalidAlgorithmError("its algorithm is not asymmetric")
-            key = await self._get_key(key_id)
-            claims = jwt.decode(
-                token,
-                jwt.PyJWK(key, key.get("alg", algorithm)),
-                ALGORITHMS,
-                {"require": ["exp", "sub"], "verify_exp": False},
-                audience=config.audience,
-                issuer=config.issuer,
-                leeway=CLOCK_SKEW_S,
-            )
+            claims = self._decode_token(token, algorithm, await self._get_keys(key_id))
             expires_at = datetime.fromtimestamp(claims["exp"], UTC)
         except (
             jwt.PyJWTError,
@@ -144,32 +157,49 @@ class TokenVerifier:
         elif can_download or not roles.isdisjoint(config.analyst_roles):
             role = "analyst"
         name = f"oidc:{claims.get(config.name_claim, '')}#{claims['sub']}"
-        return claims["sub"], Identity(name, role, can_download, expires_at)
+        return claims["sub"], Identity(escape_surrogates(name), role, can_download, expires_at)
 
-    async def _get_key(self, key_id: str | None) -> dict[str, Any]:
-        age_s = time.monotonic() - self._success_time
-        is_usable = self._find_key(key_id) is not None and age_s <= MAX_KEY_AGE_S
+    def _decode_token(self, token: str, algorithm: str, keys: list[SigningKey]) -> dict[str, Any]:
+        error: Exception = jwt.InvalidKeyError("no key of api.oidc.issuer has signed it")
+        for key in keys:
+            try:
+                return jwt.decode(
+                    token,
+                    jwt.PyJWK(key, key.get("alg", algorithm)),
+                    ALGORITHMS,
+                    {"require": ["exp", "sub"], "verify_exp": False},
+                    audience=self._config.audience,
+                    issuer=self._config.issuer,
+                    leeway=CLOCK_SKEW_S,
+                )
+            except _WRONG_KEY_ERRORS as key_error:
+                error = key_error
+        raise error
+
+    async def _get_keys(self, key_id: str | None) -> list[SigningKey]:
+        now = time.monotonic()
+        age_s = now - self._success_time
+        is_usable = bool(self._find_keys(key_id)) and age_s <= MAX_KEY_AGE_S
         if age_s > REFRESH_INTERVAL_S or not is_usable:
             if self._fetch is None or self._fetch.done():
                 self._fetch = asyncio.create_task(self._fetch_keys())
-            # Only an issuer that is known to be down delays no token with a known key.
-            if not (is_usable and self._has_failed):
+            # Only an issuer that was down a moment ago delays no token with a known key.
+            is_down = self._has_failed and now - self._attempt_time <= OUTAGE_EVIDENCE_S
+            if not (is_usable and is_down):
                 await asyncio.shield(self._fetch)
-        key = self._find_key(key_id)
-        if time.monotonic() - self._success_time > MAX_KEY_AGE_S or (
-            key is None and self._has_failed
-        ):
+        keys = self._find_keys(key_id)
+        if time.monotonic() - self._success_time > MAX_KEY_AGE_S or (not keys and self._has_failed):
             message = "this site cannot read the keys of api.oidc.issuer; its log has the cause"
             raise ApiError(503, "node_unavailable", message)
-        if key is None:
-            raise jwt.InvalidKeyError("no key of api.oidc.issuer has signed it")
-        return key
+        return keys
 
-    def _find_key(self, key_id: str | None) -> dict[str, Any] | None:
+    def _find_keys(self, key_id: str | None) -> list[SigningKey]:
         """An issuer with one key need not name it."""
-        if key_id is None and len(self._keys) == 1:
-            return next(iter(self._keys.values()))
-        return self._keys.get(key_id)
+        if key_id is None and self._keys:
+            first_id = self._keys[0].get("kid")
+            if all(key.get("kid") == first_id for key in self._keys):
+                return self._keys
+        return [key for key in self._keys if key.get("kid") == key_id]
 
     async def _fetch_keys(self) -> None:
         await asyncio.sleep(max(0, self._attempt_time + MIN_FETCH_INTERVAL_S - time.monotonic()))

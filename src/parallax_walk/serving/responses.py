@@ -28,11 +28,16 @@ ERROR_TYPES = {
 }
 
 
+def escape_surrogates(text: str) -> str:
+    """A token's JSON can hold a lone surrogate, which has no encoding in UTF-8."""
+    return text.encode(errors="backslashreplace").decode()
+
+
 class ApiError(ParallaxError):
     """An error with its HTTP status, a stable `code` and the request parameter at fault."""
 
     def __init__(self, status: int, code: str, message: str, param: str | None = None) -> None:
-        super().__init__(message)
+        super().__init__(escape_surrogates(message))
         self.status = status
         self.code = code
         self.param = param

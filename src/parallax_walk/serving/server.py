@@ -88,6 +88,8 @@ class ApiServer:
 
     async def start(self) -> None:
         tls_context = create_tls_context(self._config)
+        self._access_log.start_check()
+        await self._authenticator.store_requirement()
         await self._runner.setup()
         assert self._runner.server is not None
         self._acceptor = ConnectionAcceptor(self._runner.server, self._throttle, tls_context)
@@ -121,7 +123,7 @@ class ApiServer:
         versions = VersionRoutes(self._backend, reader, self._throttle)
         admin = AdminRoutes(self._backend, self._ledger)
         probes = ProbeRoutes(self._backend, reader, self._access_log)
-        dashboard = DashboardRoutes(
+        self._dashboard = dashboard = DashboardRoutes(
             self._backend, self._authenticator, self._summarizer, self._ages
         )
         fleet = FleetRoutes(self._backend, self._summarizer, self._ages)
@@ -148,7 +150,7 @@ class ApiServer:
             ("GET", "/admin/recovery", "operator", admin.plan_recovery),
             ("GET", "/admin/evaluation", "operator", evaluations.get_evaluation),
             ("POST", "/admin/evaluation", "operator", evaluations.start_evaluation),
-            ("GET", "/", "public", dashboard.get_page),
+            ("GET", "/", "analyst", dashboard.get_page),
             (
                 "GET",
                 "/static/{name:[a-z]{1,32}}.{suffix:css|js|svg}",
@@ -182,6 +184,11 @@ class ApiServer:
             try:
                 if access != "public":
                     await self._authorize_request(request, access)
+                    logged.is_authorized = True
+            except ApiError as error:
+                # The client can disconnect during the wait below.
+                logged.record.error = error.code
+                raise
             finally:
                 # Also for a refusal, because one read can hold many pipelined requests.
                 await get_connection(request).wait_for_slice()
@@ -202,6 +209,8 @@ class ApiServer:
             if access != "public":
                 logged.record.error = api_error.code
                 await logged.write_result(status)
+            if route == "/":
+                return self._dashboard.build_refusal(api_error)
             return api_error.build_response()
         finally:
             logged.append_result(status)
