@@ -28,7 +28,7 @@ from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.training.replay import evaluate_loss, replay_visit
 from parallax_walk.waiting import wait_until
 from parallax_walk.workers import trainer_client, visit_runner
-from parallax_walk.workers.priority import INFERENCE_NICENESS
+from parallax_walk.workers.priority import EARLY_VISIT_NICENESS
 from tests.admin.consortia import run_command
 from tests.workers.worker_setup import (
     INITIAL_WEIGHTS,
@@ -341,7 +341,7 @@ def test_deltas_that_are_reported_during_rounding_are_those_of_the_update():
     assert all(np.array_equal(deltas, update.deltas[: len(deltas)]) for deltas in reports)
 
 
-def test_cpu_trainer_takes_the_priority_of_inference_under_lookahead():
+def test_cpu_trainer_lowers_its_priority_under_lookahead():
     def list_niceness(pid):
         return {os.getpriority(os.PRIO_PROCESS, item.id) for item in psutil.Process(pid).threads()}
 
@@ -349,7 +349,7 @@ def test_cpu_trainer_takes_the_priority_of_inference_under_lookahead():
         known = set(psutil.Process().children())
         async with start_trainer(NodeConfig("site", NOTES)) as trainer:
             (worker,) = set(psutil.Process().children()) - known
-            for age, increment in ((0, 0), (3, INFERENCE_NICENESS), (3, INFERENCE_NICENESS)):
+            for age, increment in ((0, 0), (3, EARLY_VISIT_NICENESS), (3, EARLY_VISIT_NICENESS)):
                 results = asyncio.Queue()
                 trainer.start_visit(
                     INITIAL_WEIGHTS, SETTINGS, 0, 0, TIMEOUT_S, results.put_nowait, age=age

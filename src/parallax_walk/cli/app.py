@@ -1,5 +1,6 @@
 """Registers the commands of a site."""
 
+import os
 import sys
 
 from parallax_walk.cli.access_log import show_access_log
@@ -49,6 +50,8 @@ app.add_typer(multihost_app, name="multihost")
 
 
 def main() -> None:
+    # Otherwise torch compiles some CUDA kernels at run time, which fails without a C compiler.
+    os.environ.setdefault("TORCH_DISABLE_NATIVE_JIT", "1")
     if NOTE_READING_COMMANDS.intersection(sys.argv[1:2]):
         disable_core_dumps()
     run_app(app)

@@ -104,6 +104,7 @@ class WorkerTrainer:
 
     async def start(self) -> None:
         if self.consent.has_notes:
+            self._client.update_settings(self._manifest.training)
             await self._client.start()
             is_exchanged = asyncio.Event()
             self._backup.request_exchange(is_exchanged.set)

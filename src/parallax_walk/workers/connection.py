@@ -10,7 +10,7 @@ import sys
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from parallax_walk.config.model import ModelSpec
+from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import WorkerError
 from parallax_walk.syscalls import create_memory_file, open_process, signal_process
@@ -49,13 +49,15 @@ class WorkerConnection:
         on_message: Callable[[Message], None],
         on_failure: Callable[[str], None],
         wait_for_slice: Callable[[], Awaitable[None]] | None = None,
+        settings: TrainingSettings | None = None,
     ) -> None:
         self._role = role
         self._socket_path = config.worker.fork_server_socket
         self._on_message = on_message
         self._on_failure = on_failure
         self._wait_for_slice = wait_for_slice
-        self._queued_frames = [encode_frame(Hello(role, model, config.worker, config.notes))]
+        hello = Hello(role, model, config.worker, config.notes, settings)
+        self._queued_frames = [encode_frame(hello)]
         self._process_id: int | None = None
         self._writer: asyncio.StreamWriter | None = None
         self._process: subprocess.Popen[bytes] | None = None

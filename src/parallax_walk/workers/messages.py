@@ -39,6 +39,8 @@ class Hello(Message, frozen=True):
     model: ModelSpec
     worker: WorkerConfig
     notes: NotesConfig
+    # The settings for which a trainer prepares before it reports its readiness.
+    settings: TrainingSettings | None = None
 
 
 class Started(Message, frozen=True):

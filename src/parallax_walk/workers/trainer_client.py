@@ -41,6 +41,8 @@ PREPARED_TIMEOUT_S = 15.0
 IDLE_TIMEOUT_S = 1.0
 # `prepare` is called once per handoff, so its timeout is extended by this many padded visits.
 PREPARED_TIMEOUT_VISIT_COUNT = 5
+# After this many failed visits in a row, the site reports an error until one succeeds.
+REPORTED_FAILURE_COUNT = 2
 
 VisitCallback = Callable[[TrainedUpdate | ParallaxError], None]
 
@@ -75,6 +77,11 @@ class TrainerClient:
         self._refusal: str | None = None
         # A refusal that stays the error while the site takes a visit to test its notes again.
         self._retried_refusal: str | None = None
+        self._settings: TrainingSettings | None = None
+        # The deadlines of the newest visit and of the newest failed one, which identify them.
+        self._visit_deadline, self._failed_deadline = math.inf, -math.inf
+        # The visits since the last result that failed or overran, and the cause of the newest.
+        self._failure_count, self._failure_cause = 0, ""
 
     async def start(self) -> None:
         """Start loading the worker, and return at once."""
@@ -89,7 +96,7 @@ class TrainerClient:
 
     def update_settings(self, settings: TrainingSettings) -> None:
         """Call with each new manifest. Other privacy settings can make a spent budget usable."""
-        self._privacy = settings.privacy
+        self._settings, self._privacy = settings, settings.privacy
         if self._privacy != self._visit_privacy:
             self.clear_refusal()
 
@@ -142,7 +149,7 @@ class TrainerClient:
         elif (runner := self._start_worker()) is None:
             loop.call_soon(callback, WorkerError(self.error or "the trainer is closed"))
         else:
-            deadline = time.monotonic() + deadline_s
+            self._visit_deadline = deadline = time.monotonic() + deadline_s
             runner.start_visit(
                 PendingVisit(
                     weights, settings, step, data_position, deadline, report_deltas, age, origin
@@ -159,6 +166,8 @@ class TrainerClient:
 
     def cancel_visit(self) -> None:
         if self._runner is not None and self._callback is not None:
+            if time.monotonic() >= self._visit_deadline:
+                self._count_failure("the visit did not end within walk.visit_deadline_s")
             self._runner.cancel_visit()
             if self._runner.is_worker_busy and self._cancelled_watchdog is None:
                 self._cancelled_watchdog, self._watchdog = self._watchdog, None
@@ -199,7 +208,12 @@ class TrainerClient:
         if self._runner is None and not self._is_closed:
             try:
                 connection = WorkerConnection(
-                    self._config, self.model, "trainer", self._handle_message, self._handle_failure
+                    self._config,
+                    self.model,
+                    "trainer",
+                    self._handle_message,
+                    self._handle_failure,
+                    settings=self._settings,
                 )
                 self._runner = VisitRunner(connection)
             except WorkerError as error:
@@ -228,7 +242,7 @@ class TrainerClient:
                 self._handle_error(message)
 
     def _handle_result(self, runner: VisitRunner, trained: Trained) -> None:
-        self._restart_delay_s = MIN_RESTART_DELAY_S
+        self._restart_delay_s, self._failure_count = MIN_RESTART_DELAY_S, 0
         self.contribution, self._retried_refusal = trained.contribution, None
         self._set_state(*self._worker_state)
         # The loss is from the previous visit, which may have been made without privacy.
@@ -256,6 +270,8 @@ class TrainerClient:
         elif message.is_machine_fault and self._runner is not None:
             # A new worker loads the model again, which repairs a bit that flipped in its memory.
             asyncio.get_running_loop().call_soon(self._runner.connection.fail, message.error)
+        elif not message.is_budget_spent:
+            self._count_failure(message.error)
         error_type = MachineFaultError if message.is_machine_fault else WorkerError
         self._finish_visit(error_type(message.error))
 
@@ -282,7 +298,19 @@ class TrainerClient:
             self._refusal = refusal
             self._set_state(*self._worker_state)
 
+    def _count_failure(self, cause: str) -> None:
+        """A worker that restarts, or merely skips, is ready again and would hide the failure."""
+        self._failure_count += self._visit_deadline != self._failed_deadline
+        self._failed_deadline, self._failure_cause = self._visit_deadline, cause
+        asyncio.get_running_loop().call_soon(self._update_state)
+
+    def _update_state(self) -> None:
+        if not self._is_closed:
+            self._set_state(*self._worker_state)
+
     def _handle_failure(self, error: str) -> None:
+        if self._callback is not None or self._cancelled_watchdog is not None:
+            self._count_failure(error)
         self._drop_worker(error)
         if self._restart_timer is not None:
             self._restart_timer.cancel()
@@ -298,6 +326,8 @@ class TrainerClient:
         if self._refusal is not None:
             is_ready, error = False, self._refusal
         error = error or self._retried_refusal
+        if error is None and self._failure_count >= REPORTED_FAILURE_COUNT:
+            error = f"the last {self._failure_count} visits gave no update: {self._failure_cause}"
         if (is_ready, error) != (self.is_ready, self.error):
             self.is_ready, self.error = is_ready, error
             self._on_change()

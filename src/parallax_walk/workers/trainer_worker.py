@@ -43,7 +43,7 @@ from parallax_walk.workers.messages import (
     Train,
     Trained,
 )
-from parallax_walk.workers.priority import INFERENCE_NICENESS, lower_priority
+from parallax_walk.workers.priority import EARLY_VISIT_NICENESS, lower_priority
 from parallax_walk.workers.weight_buffer import SharedWeights, WeightBuffer, decode_indices
 
 _HANDOFF_DELAY_S = 0.01
@@ -69,6 +69,9 @@ class TrainerWorker:
         self._budget = open_budget(hello.notes)
         self._plain_trainer = PlainTrainer(model, self._notes)
         self._private_trainer: PrivateTrainer | None = None
+        if is_spawned and hello.settings is not None:
+            # This can take longer than a visit's deadline. A fork server has done it already.
+            self._get_trainer(hello.settings)
 
     def serve_requests(self) -> None:
         """Return after `Release`."""
@@ -118,7 +121,7 @@ class TrainerWorker:
     def _handle_train(self, message: Train) -> None:
         if message.age and self._starves_inference:
             # Under lookahead, the trainers of a small consortium never idle.
-            lower_priority(INFERENCE_NICENESS)
+            lower_priority(EARLY_VISIT_NICENESS)
             self._starves_inference = False
         self._load_weights(message.weights)
         self._loaded, self._written_count = None, 0
