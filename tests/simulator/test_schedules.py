@@ -91,9 +91,6 @@ def test_image_that_differs_only_in_its_budget_file_undercounts_nothing():
     assert run_schedule(draw_schedule(350_044)).violation is None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a full window ends a refused term"
-)
 def test_site_that_is_added_right_after_a_removal_stalls_no_small_consortium():
     assert run_schedule(draw_schedule(310_596)).violation is None
 

@@ -29,28 +29,35 @@ def list_rebuildable_hashes(
 
 
 class WeightFileVerifier:
-    """Decodes each distinct file once, on the `weights` that the checker has replayed."""
+    """Decodes each distinct file once. `weights` are those that the checker has replayed."""
 
     def __init__(self, weights: Mapping[bytes, Weights]) -> None:
         self._weights = weights
+        # A chain of diffs can lead through the weights of a record that was never chosen.
+        self._other_weights: dict[bytes, Weights] = {}
         self._results: dict[tuple[str, bytes], WeightFile | None] = {}
 
     def list_valid_files(self, blobs: Mapping[str, bytes]) -> set[WeightFile]:
         """No site can replace a flipped bit before it reads the file, so that counts as intact."""
-        results = self._results
-        files = (results.get(item) or self._verify_file(*item) for item in blobs.items())
-        return set(filter(None, files))
+        unverified = [item for item in blobs.items() if item not in self._results]
+        while unverified:
+            remaining = [item for item in unverified if not self._verify_file(*item)]
+            unverified = remaining if len(remaining) < len(unverified) else []
+        return set(filter(None, map(self._results.get, blobs.items())))
 
-    def _verify_file(self, name: str, blob: bytes) -> WeightFile | None:
-        if (name, blob) in self._results or (file := parse_file_name(name)) is None:
-            return None
-        weights_hash, base_hash = file
-        if not all(item in self._weights for item in file if item):
-            return None
-        intact_blob = blob.original if isinstance(blob, CorruptedBlob) else blob
-        try:
-            decode_and_verify(intact_blob, self._weights.get(base_hash or b""), weights_hash)
-        except ParallaxError:
-            file = None
+    def _verify_file(self, name: str, blob: bytes) -> bool:
+        """Store the result, or return False if the weights of the file's base are unknown."""
+        if (file := parse_file_name(name)) is not None:
+            weights_hash, base_hash = file
+            base = self._weights.get(base_hash or b"") or self._other_weights.get(base_hash or b"")
+            if base_hash and base is None:
+                return False
+            intact_blob = blob.original if isinstance(blob, CorruptedBlob) else blob
+            try:
+                weights = decode_and_verify(intact_blob, base, weights_hash).weights
+                if weights_hash not in self._weights:
+                    self._other_weights[weights_hash] = weights
+            except ParallaxError:
+                file = None
         self._results[name, blob] = file
-        return file
+        return True
