@@ -4,6 +4,7 @@ import asyncio
 import os
 import select
 import signal
+import socket
 import subprocess
 
 import pytest
@@ -11,6 +12,7 @@ import pytest
 from parallax_walk import syscalls
 from parallax_walk.config.loading import load_node_config
 from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.overlay import tcp
 from parallax_walk.overlay.tls import Credentials
 from parallax_walk.workers.connection import WorkerConnection
 from tests.admin.consortia import create_consortium, run_command
@@ -20,6 +22,13 @@ from tests.admin.consortia import create_consortium, run_command
 def remove_wrappers(monkeypatch):
     for name in ("os.memfd_create", "os.pidfd_open", "signal.pidfd_send_signal"):
         monkeypatch.delattr(name, raising=False)
+    monkeypatch.delattr("socket.TCP_NOTSENT_LOWAT", raising=False)
+
+
+def test_link_limits_its_unsent_bytes():
+    with socket.socket() as link:
+        tcp.configure_socket(link)
+        assert link.getsockopt(socket.IPPROTO_TCP, tcp._TCP_NOTSENT_LOWAT) == 32 * 1024
 
 
 def test_credentials_and_worker_memory_need_no_wrapper(tmp_path):

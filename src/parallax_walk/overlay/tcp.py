@@ -6,6 +6,8 @@ from pathlib import Path
 
 # Limits the unsent bytes in the kernel, where priority no longer applies.
 _NOT_SENT_LOW_WATER_MARK = 32 * 1024
+# conda-forge's Python has no name for this option.
+_TCP_NOTSENT_LOWAT = 25
 # Linux repeats slow start after an idle period under the other algorithms, which costs three to
 # five round trips per handoff. See journal/idle-links.md.
 _CONGESTION_CONTROL = b"bbr"
@@ -14,7 +16,7 @@ _SLOW_START_SETTING = Path("/proc/sys/net/ipv4/tcp_slow_start_after_idle")
 
 def configure_socket(peer_socket: socket.socket) -> None:
     peer_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    peer_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _NOT_SENT_LOW_WATER_MARK)
+    peer_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _NOT_SENT_LOW_WATER_MARK)
     _select_congestion_control(peer_socket)
 
 
