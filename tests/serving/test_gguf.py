@@ -4,6 +4,7 @@ import shutil
 
 import numpy as np
 import pytest
+import torch
 import urllib3
 from msgspec.structs import replace
 from typer.testing import CliRunner
@@ -63,6 +64,35 @@ def test_greedy_answer_of_llama_cpp_equals_the_nodes(start_server, tmp_path, arc
     assert [item["logprob"] for item in actual] == pytest.approx(
         [item.logprob for item in expected], abs=0.02
     )
+
+
+@pytest.mark.parametrize("architecture", INTERLEAVES_ROWS)
+def test_variant_of_the_same_shape_is_refused(start_server, tmp_path, architecture):
+    directory = save_model(tmp_path / "model", architecture, **OVERRIDES.get(architecture, {}))
+    model = get_auto_class(architecture).from_pretrained(directory)
+    norms = [
+        value.data for name, value in model.named_parameters() if "norm" in name or "ln_" in name
+    ]
+    for values in norms:
+        values.copy_(torch.linspace(0.3, 2, values.numel()).view_as(values))
+    model.save_pretrained(directory)
+    spec, backend = create_model_spec(directory, rank=2), FakeBackend()
+    backend.manifest = replace(backend.manifest, model=spec)
+    backend.weights[10] = Weights(np.ones(spec.parameter_count, np.int16), 0.003)
+    server = start_server(backend)
+    for values in norms:
+        values.copy_(values.bfloat16())
+    write_base_gguf(tmp_path / "rounded.gguf", model, architecture)
+    assert export_gguf(server, tmp_path / "first", tmp_path / "rounded.gguf")
+    for values in norms:
+        values[3] *= 1.02
+    write_base_gguf(tmp_path / "variant.gguf", model, architecture)
+    with pytest.raises(ConfigurationError, match="other weights than the adapter's base model"):
+        export_gguf(server, tmp_path / "second", tmp_path / "variant.gguf")
+    assert list((tmp_path / "second").iterdir()) == []
+    # A site whose own file is not the manifest's vouches for nothing.
+    model.save_pretrained(directory)
+    assert start_server(backend).send_request("GET", "/v1/runs/1/final-norm").status == 404
 
 
 def test_gguf_is_added_to_an_earlier_export(start_server, tmp_path):

@@ -49,7 +49,7 @@ def read_peft_adapter(directory: Path, model: ModelSpec) -> Weights:
     values = np.empty(model.parameter_count, np.float32)
     for tensor, view in split_tensors(values, model):
         stored = tensors.pop(tensor.name)
-        view[...] = _convert_to_float32(stored["data"], stored["dtype"], path).reshape(view.shape)
+        view[...] = convert_to_float32(stored["data"], stored["dtype"], path).reshape(view.shape)
         if not tensor.is_down_projection:
             view *= config.scale / (model.alpha / model.rank)
     return _round_to_grid(values, model, path)
@@ -89,7 +89,7 @@ def _compute_median_magnitude(values: NDArray[np.float32], model: ModelSpec) -> 
     return min(float(np.median(factor_medians)) for factor_medians in medians.values())
 
 
-def _convert_to_float32(data: bytes, dtype: str, path: Path) -> NDArray[np.float32]:
+def convert_to_float32(data: bytes, dtype: str, path: Path) -> NDArray[np.float32]:
     if dtype == "BF16":
         return (np.frombuffer(data, "<u2").astype(np.uint32) << 16).view(np.float32)
     if dtype not in ("F16", "F32"):

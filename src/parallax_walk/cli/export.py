@@ -4,7 +4,7 @@ import json
 import os
 import time
 from collections.abc import Callable, Iterator
-from functools import partial
+from functools import cache, partial
 from pathlib import Path, PurePath
 from typing import TYPE_CHECKING, Annotated
 
@@ -15,6 +15,7 @@ from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.serving.wire import format_adapter_name
 
 if TYPE_CHECKING:
+    from parallax_walk.serving.client import Client
     from parallax_walk.serving.follower import Follower
 
 POLL_INTERVAL_S = 1.0
@@ -63,8 +64,8 @@ def export_version(
         raise ConfigurationError("--best, --step and --follow exclude each other")
     if (vllm_url and not follows) or (vllm_directory and not vllm_url):
         raise ConfigurationError("--vllm needs --follow, and --vllm-directory needs --vllm")
-    add_files = None if base_gguf is None else _create_gguf_converter(base_gguf)
     with options.create_client(urls, api_key, ca_file) as client:
+        add_files = None if base_gguf is None else _create_gguf_converter(base_gguf, client)
         if follows:
             from parallax_walk.serving.follower import open_follower
             from parallax_walk.serving.vllm import VllmServer
@@ -94,13 +95,27 @@ def export_version(
         options.print_text(str(directory))
 
 
-def _create_gguf_converter(base_path: Path) -> Callable[[Path], None]:
+def _create_gguf_converter(base_path: Path, client: "Client") -> Callable[[Path], None]:
     try:
         from parallax_walk.serving.gguf_export import GgufConverter
     except ModuleNotFoundError as error:
         message = f"--gguf needs the package {error.name}; run `pip install './client[gguf]'`"
         raise ConfigurationError(message) from None
-    return GgufConverter(base_path).add_gguf_file
+    from parallax_walk.serving.model_card import read_unverified_card
+
+    converter = GgufConverter(base_path)
+
+    @cache
+    def check_base_model(run: int | None) -> None:
+        if not (run and converter.check_base_model(client.fetch_final_norm(run))):
+            typer.echo(f"note: only the shapes in {base_path} could be checked", err=True)
+
+    def add_gguf_file(directory: Path) -> None:
+        converter.add_gguf_file(directory)
+        card = read_unverified_card(directory)
+        check_base_model(card.run if card else None)
+
+    return add_gguf_file
 
 
 def _print_withdrawal(step: int, as_json: bool) -> None:

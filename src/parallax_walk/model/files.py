@@ -40,7 +40,9 @@ class _ShardIndex(msgspec.Struct):
     weight_map: dict[str, str]
 
 
-def find_model_directory(spec: ModelSpec, model_directory: str | None) -> Path:
+def find_model_directory(
+    spec: ModelSpec, model_directory: str | None, may_download: bool = True
+) -> Path:
     """Return the site's own copy or the cached one. Download the model only if neither exists.
 
     `model_directory` holds the files, or a subdirectory of them for each run's model.
@@ -62,6 +64,8 @@ def find_model_directory(spec: ModelSpec, model_directory: str | None) -> Path:
             cached = _download_snapshot(spec, local_files_only=True)
             if spec.file_hashes and all((cached / name).exists() for name in spec.file_hashes):
                 return cached
+        if not may_download:
+            raise ConfigurationError(f"model {spec.name} is not a directory, and is not cached")
         _install_request_timeout()
         return _download_snapshot(spec, local_files_only=False)
     except ConfigurationError:

@@ -263,6 +263,29 @@ class Client:
 
         return self._transport.call_with_failover(find_at_site)
 
+    def fetch_final_norm(self, run: int) -> list[float] | None:
+        """Return the base model's last normalization weights, or None as from release 0.6.0."""
+        headers, statuses = {GENESIS_HEADER: self.get_genesis_hash()}, set()
+
+        def fetch_from_site(url: str) -> list[float]:
+            try:
+                response = self._transport.send_request(
+                    f"{url}/v1/runs/{run}/final-norm",
+                    headers=headers,
+                    check_site=partial(self._check_site, url),
+                )
+            except SiteError as error:
+                statuses.add(error.status)
+                raise
+            return decode_json(response.data, list[float])
+
+        try:
+            return self._transport.call_with_failover(fetch_from_site)
+        except (SiteError, ReadRefusedError):
+            if HTTPStatus.NOT_FOUND not in statuses:
+                raise
+            return None
+
     def get_status(self) -> NodeStatus:
         return self._get_json("/admin/status", NodeStatus)
 

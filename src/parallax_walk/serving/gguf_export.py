@@ -1,6 +1,7 @@
 """Converts an exported PEFT adapter to the GGUF format of llama.cpp."""
 
 import json
+import math
 import struct
 from pathlib import Path
 from typing import Any
@@ -11,6 +12,9 @@ from safetensors.numpy import load_file
 from parallax_walk.errors import ConfigurationError
 
 GGUF_FILE_NAME = "adapter.gguf"
+_FINAL_NORM_NAME = "output_norm.weight"
+# Allows for a copy of the model that was rounded to bfloat16.
+_NORM_TOLERANCE = 2.0**-8
 # By `general.architecture`: whether llama.cpp rotates adjacent rows of the query and the key, where
 # Transformers rotates the two halves of a head. Other architectures may reorder or split tensors.
 INTERLEAVES_ROWS = {
@@ -62,10 +66,29 @@ class GgufConverter:
         head_counts = {"attn_q": query_field.contents(), "attn_k": key_field.contents()}
         self._head_counts = head_counts if INTERLEAVES_ROWS[name] else {}
         self._shapes = {item.name: item.shape.tolist() for item in reader.tensors}
+        norms = (item.data for item in reader.tensors if item.name == _FINAL_NORM_NAME)
+        self._final_norm = next((data.tolist() for data in norms if data.dtype.kind == "f"), None)
         # The first file of a split model lists only some of the tensors.
         self._is_split = "split.count" in reader.fields
         architecture = next(key for key, value in gguf.MODEL_ARCH_NAMES.items() if value == name)
         self._names = gguf.get_tensor_name_map(architecture, block_count)
+
+    def check_base_model(self, expected_norm: list[float] | None) -> bool:
+        """Raise ConfigurationError for another model. Return False if that cannot be decided."""
+        if expected_norm is None or self._final_norm is None:
+            return False
+        # Gemma multiplies by one plus each weight, which GGUF stores instead.
+        offset = self._architecture == "gemma3"
+        if len(self._final_norm) != len(expected_norm) or not all(
+            math.isclose(value - offset, expected, rel_tol=_NORM_TOLERANCE, abs_tol=1e-6)
+            for value, expected in zip(self._final_norm, expected_norm, strict=True)
+        ):
+            raise ConfigurationError(
+                f"{self._base_path} has other weights than the adapter's base model, as its "
+                "instruction-tuned variant or another revision would; convert the base_model and "
+                "base_model_revision that /v1/models names"
+            )
+        return True
 
     def add_gguf_file(self, directory: Path) -> None:
         config = json.loads((directory / "adapter_config.json").read_bytes())

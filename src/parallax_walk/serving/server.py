@@ -15,6 +15,7 @@ from parallax_walk.serving.access import IDENTITY_KEY, PRINCIPAL_KEY, Authentica
 from parallax_walk.serving.access_log import LOGGED_KEY, AccessLog, LoggedRequest
 from parallax_walk.serving.admin_routes import AdminRoutes
 from parallax_walk.serving.backend import NodeBackend
+from parallax_walk.serving.base_model_routes import BaseModelRoutes
 from parallax_walk.serving.body_writer import MAX_INLINE_BODY_BYTES, send_body
 from parallax_walk.serving.completion_routes import CompletionRoutes
 from parallax_walk.serving.connections import ConnectionAcceptor, get_connection
@@ -64,6 +65,7 @@ class ApiServer:
         self.inference = InferenceClient(config, backend.get_manifest().model)
         self._reader = Reader(backend, self.inference, config.api)
         self._metrics = Metrics(backend)
+        self._base_models = BaseModelRoutes(backend, config.worker.model_directory)
         self._throttle = Throttle(config.api.max_cpu_share)
         self.inference.wait_for_slice = partial(self._throttle.request_slice, self.inference)
         self._ledger = LedgerReader(backend, self._throttle)
@@ -137,6 +139,7 @@ class ApiServer:
             ("POST", "/v1/chat/completions", "query", completions.create_chat_completion),
             ("GET", "/v1/versions", "analyst", versions.list_versions),
             ("GET", "/v1/versions/{step}/adapter.zip", "download", versions.download_adapter),
+            ("GET", "/v1/runs/{run}/final-norm", "analyst", self._base_models.get_final_norm),
             ("GET", "/metrics", "analyst", self._metrics.export_metrics),
             ("GET", "/admin/status", "analyst", admin.get_status),
             ("GET", "/admin/sites", "analyst", admin.list_sites),
