@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from parallax_walk.cli.app import app
@@ -86,6 +87,25 @@ def test_starts_only_at_the_step_that_the_user_has_seen(start_server, tmp_path, 
         assert list_steps(tmp_path) == []
         publish_versions(behind.backend, 30)
         assert poll_sites(follower) == [30]
+
+
+def test_waits_for_the_versions_that_a_site_is_still_fetching(start_server, tmp_path, monkeypatch):
+    server = start_server()
+    client = Client(server.url)
+    request_versions = client._request_versions
+    client._request_versions = lambda *arguments: replace(
+        request_versions(*arguments), pending_steps=server.backend.pending_steps
+    )
+    with open_follower(client, tmp_path, 9) as follower:
+        poll_sites(follower)
+        server.backend.pending_steps = [20, 30, 50]
+        publish_versions(server.backend, 40, 60)
+        assert poll_sites(follower) == []
+        publish_versions(server.backend, 20, 30)
+        server.backend.pending_steps = [50]
+        assert poll_sites(follower) == [20, 30, 40]
+        monkeypatch.setattr(follower_module, "PENDING_VERSION_TIMEOUT_S", 0)
+        assert poll_sites(follower) == [60]
 
 
 def test_copy_that_the_sites_have_forgotten_is_withdrawn_too(start_server, tmp_path):
