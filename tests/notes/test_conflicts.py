@@ -112,6 +112,7 @@ def test_identifier_of_another_source_is_trusted_only_on_request(tmp_path, statu
     lab = ["--source=lab"]
     store_rows(tmp_path, (2, 5, "lab"), options=[*lab, "--trust-note-ids"])
     assert "another source" in prepare_rows(tmp_path, (2, 1, "c", "final", 2), options=lab)["error"]
+    lab += ["--deleted-notes=keep"] * (status != "final")
     store_rows(tmp_path, (1, 1, "c", "final", 2), options=[*lab, "--trust-note-ids"])
     store_rows(tmp_path, (1, 2, "d", "final", 2), options=lab)
     assert read_all_notes(tmp_path) == ["c", "d", "lab"]

@@ -166,6 +166,10 @@ def test_heads_of_any_three_intervals_ignore_order_batching_and_repetition():
     payloads = ((b"a", Action.UPSERT), (b"b", Action.UPSERT), (b"", Action.DELETE))
     universe = [Head(b"p", *payload, *interval) for interval in versions for payload in payloads]
     for changes in itertools.combinations(universe, 3):
+        # A text with the version of a deletion is a question unless it is stored before that.
+        has_tie = any(a[3:5] == b[3:5] and a.is_live != b.is_live for a in changes for b in changes)
+        if has_tie and sum(head.is_live for head in changes) > 1:
+            continue
         expected_heads = merge_changes(Changes(set(), set(changes)))
         for batches in list_all_deliveries(changes):
             heads = set()

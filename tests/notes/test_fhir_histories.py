@@ -123,7 +123,7 @@ def test_deletion_in_whole_seconds_covers_its_second(tmp_path, time):
     for entry in (build_timed_entry("a", "09:00:00.500"), build_timed_deletion(time)):
         error = prepare_resources(tmp_path, wrap_entries(entry, type="history"))["error"]
     assert "--deleted-notes" in error if time == "09:00:00" else error is None
-    assert read_all_notes(tmp_path) == ["a"]
+    assert read_all_notes(tmp_path) == ([] if error else ["a"])
 
 
 def test_document_created_after_an_undated_deletion_in_a_history_is_stored(tmp_path):
@@ -244,7 +244,10 @@ def test_repeated_undated_deletion_keeps_a_later_document(tmp_path):
     recreation = build_history(build_version("b", 1, meta={"lastUpdated": "2100-01-01"}))
     for resource in (build_version("a", 1), deletion, recreation):
         assert prepare_resources(tmp_path, resource)["error"] is None
-    assert prepare_resources(tmp_path, deletion, recreation)["error"] is None
+    # The version is in the future, so it does not show that the deletion is the earlier one.
+    assert "--deleted-notes" in prepare_resources(tmp_path, deletion, recreation)["error"]
+    for options in (["--deleted-notes=keep"], []):
+        assert prepare_resources(tmp_path, deletion, recreation, options=options)["error"] is None
     assert read_all_notes(tmp_path) == ["b"]
 
 

@@ -271,7 +271,7 @@ def test_retraction_hides_no_move_to_a_removed_patient(
     prepare_rows(tmp_path, (1, 1, "a"), (1, 2, "b"), (2, 3, "c"))
     run_remove(tmp_path, "--patient=2")
     rows = [(2, 1, "a", "final"), (patient_id, 1, "", "entered-in-error")]
-    options = ["--status-column=state"]
+    options = ["--status-column=state", "--deleted-notes=erase"]
     assert "--moved-notes" in prepare_rows(tmp_path, *rows, options=options)["error"]
     options.append(f"--moved-notes={answer}-patient")
     assert prepare_rows(tmp_path, *rows, options=options)["error"] is None

@@ -55,6 +55,8 @@ def test_repeated_retraction_without_a_version_asks_unless_the_kept_row_follows(
     for options in (["--deleted-notes=keep"], []):
         store_rows(tmp_path, *rows, options=options)
     assert "--deleted-notes" in prepare_versions(tmp_path, rows[:2])["error"]
+    assert read_all_notes(tmp_path) == []
+    store_rows(tmp_path, *rows)
     assert read_all_notes(tmp_path) == ["b"]
 
 

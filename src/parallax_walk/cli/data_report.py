@@ -20,6 +20,7 @@ def read_store_counts(directory: Path) -> dict[str, int]:
             **{f"{split}_unit_count": store.count_units(split) for split in SPLITS},
             "withheld_note_count": store.count_withheld_notes(),
             "suspended_note_count": store.count_suspended_notes(),
+            "disputed_note_count": store.count_disputed_notes(),
             "unerased_note_count": store.count_unerased_notes(),
         }
 
@@ -31,12 +32,18 @@ def format_store_counts(counts: dict[str, int]) -> str:
     ).format(**counts)
     if counts["held_out_unit_count"] and not counts["training_unit_count"]:
         text += "\nEvery unit is held out, so this site cannot train until it has more notes."
-    if note_count := counts["withheld_note_count"] - counts["suspended_note_count"]:
+    doubtful_count = counts["suspended_note_count"] + counts["disputed_note_count"]
+    if note_count := counts["withheld_note_count"] - doubtful_count:
         text += f"\nStored but unused, because their patient is in the other split: {note_count:,}."
     if note_count := counts["suspended_note_count"]:
         text += (
             f"\nStored but unused, because their patient may be a removed one: {note_count:,}. "
             "Repeat the removal with --moved-notes, or run `parallax data link`."
+        )
+    if note_count := counts["disputed_note_count"]:
+        text += (
+            f"\nStored but unused, because a refused import may retract them: {note_count:,}. "
+            "Repeat that import with --deleted-notes, or correct its export."
         )
     if note_count := counts["unerased_note_count"]:
         text += (

@@ -87,6 +87,10 @@ def encode_time_version(time_us: int, sequence_number: int = 0) -> bytes:
     return TIME_TYPE + (time_us + 2**63).to_bytes(8) + sequence_number.to_bytes(8)
 
 
+def decode_time_version(version: bytes) -> int:
+    return int.from_bytes(version[1:9]) - 2**63
+
+
 def encode_number_version(text: str, is_dotted: bool = False) -> bytes:
     """`text` has digits and dots. With `is_dotted`, 1.10 follows 1.9; otherwise it equals 1.1."""
     integer, *fractions = text.split(".")

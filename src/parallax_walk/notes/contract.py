@@ -24,6 +24,17 @@ class Status(StrEnum):
     RETRACTED = "retracted"
 
 
+class Zones(StrEnum):
+    """Whether the times of a source name their zone."""
+
+    STATED = "stated"
+    ABSENT = "absent"
+    MIXED = "mixed"
+
+
+ZONE_PROPERTY = "version zone"
+
+
 class Contract(msgspec.Struct, omit_defaults=True):
     """Holds no identifier and no text of a note."""
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.changes import ImportRefusedError
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
+from parallax_walk.notes.merge.disputes import DisputeError, withhold_notes
 from parallax_walk.notes.merge.options import MergeCounts, MergeOptions
 from parallax_walk.notes.merge.patients import Patients
 from parallax_walk.notes.merge.run import merge_run, update_sources
@@ -53,7 +54,7 @@ class StoreOptions:
 
 @dataclass
 class PrepareReport:
-    """Unless `is_committed`, the store is unchanged."""
+    """Unless `is_committed`, no note is added, changed or erased."""
 
     reading: ReadReport
     counts: MergeCounts = field(default_factory=MergeCounts)
@@ -90,12 +91,25 @@ def prepare_notes(
         except ImportRefusedError as error:
             report.error = str(error)
             writer.discard_log()
+            if isinstance(error, DisputeError):
+                report.error += _withhold_disputed_notes(writer, site, error.note_keys)
             return report
         report.is_committed = True
         if restores.is_restore_unconfirmed(writer, site.withdrawals_path):
             reader.report.notices.append(f"Warning: {restores.RESTORE_MESSAGE}.")
         report.error = complete_command(writer, site.withdrawals_path)
     return report
+
+
+def _withhold_disputed_notes(writer: StoreWriter, site: Site, note_keys: dict[int, bytes]) -> str:
+    """Return the end of the refusal's message."""
+    with open_command(writer, site.withdrawals_path) as patients:
+        withhold_notes(patients.tables, note_keys)
+        publish_notes(patients)
+    message = f"{len(note_keys):,} stored note(s) are withheld from training until then"
+    return "; ".join(
+        filter(None, (f". {message}", complete_command(writer, site.withdrawals_path)))
+    )
 
 
 def _import_records(

@@ -44,8 +44,10 @@ class Conflict(Enum):
         "once. Versions such as 1.9 and 1.10 need --version-format dotted or decimal"
     )
     WITH_DELETION = (
-        "no version shows whether a note was deleted before or after this change; pass "
-        "--deleted-notes keep or --deleted-notes erase"
+        "no version shows whether a note was deleted before or after this change. Versions are not "
+        "trusted if they are of two sources, in the future, or close enough for a time zone or an "
+        "exchanged day and month to reverse them; pass --deleted-notes keep or --deleted-notes "
+        "erase"
     )
     REMOVED_TEXT = (
         "a note has a text that was removed for its patient under another identifier; pass "

@@ -3,19 +3,29 @@
 SQL handles the two common cases, in which a note's only change is its first or is already a head.
 """
 
+import functools
 import itertools
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from parallax_walk.notes.changes import FINAL_VERSION, NO_VERSION, Action, encode_time_version
+from parallax_walk.notes.changes import (
+    FINAL_VERSION,
+    NO_VERSION,
+    TIME_TYPE,
+    Action,
+    encode_time_version,
+)
+from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.merge import rule
+from parallax_walk.notes.merge.clocks import MAX_ZONE_OFFSET_US, create_clock
 from parallax_walk.notes.merge.conflicts import (
     Conflict,
     find_key_conflict,
     list_other_sources,
     resolve_heads,
 )
+from parallax_walk.notes.merge.disputes import DisputeError, find_stored_notes
 from parallax_walk.notes.merge.options import MergeOptions
 from parallax_walk.notes.merge.patients import Cause
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION, Changes, Head
@@ -52,12 +62,19 @@ _MERGE_SINGLE_CHANGES = (
     f"""INSERT INTO heads SELECT {_STAGED_COLUMNS}, 0
     FROM staged INDEXED BY staged_by_key WHERE +row_id IN new_rows""",
 )
+_MARK_FUTURE_VERSIONS = f"""INSERT OR IGNORE INTO marks SELECT key, min_version FROM staged
+WHERE min_version > ? AND substr(min_version, 1, 1) = x'{TIME_TYPE.hex()}'"""
 
 
 class ConflictList:
     def __init__(self, stage: Stage) -> None:
         self._stage, self._counts = stage, Counter[Conflict]()
         self._row_ids: dict[Conflict, list[int]] = defaultdict(list)
+        self._disputed_keys: dict[int, bytes] = {}
+
+    def add_dispute(self, key: bytes) -> None:
+        """The run's refusal withholds the stored note with this key."""
+        self._disputed_keys |= find_stored_notes(self._stage.tables, key)
 
     def add_conflict(self, conflict: Conflict, row_id: int) -> None:
         self._counts[conflict] += 1
@@ -67,7 +84,8 @@ class ConflictList:
     def raise_first(self) -> None:
         for conflict in Conflict:
             if count := self._counts[conflict]:
-                raise self._stage.create_refusal(self._row_ids[conflict], count, conflict.value)
+                error = self._stage.create_refusal(self._row_ids[conflict], count, conflict.value)
+                raise DisputeError(error, self._disputed_keys) if self._disputed_keys else error
 
 
 def read_heads(tables: NoteTables, key: bytes) -> set[Head]:
@@ -84,6 +102,9 @@ def write_heads(tables: NoteTables, key: bytes, heads: set[Head], others: Iterab
         payloads = {other[:2] if other.is_live else (other.patient, b"")} - live_payloads
         if other.is_undated and live_payloads:
             payloads.add(rule.RECREATED)
+        if other.is_deletion and not other.is_undated:
+            values = (key, rule.digest_change(other))
+            tables.execute("INSERT OR IGNORE INTO marks VALUES (?, ?)", values)
         for payload in filter(any, payloads):
             tables.execute("INSERT OR IGNORE INTO history VALUES (?, ?, ?)", (key, *payload))
 
@@ -105,11 +126,18 @@ class HeadMerger:
         self._tables, self._patients = stage.tables, stage.patients
         # The notes for which a stored answer has prevailed over this run's.
         self.overruled_count = 0
-        self._import_version = encode_time_version(time.time_ns() // 1000)
+        time_us = time.time_ns() // 1000
+        self._import_version = encode_time_version(time_us)
+        self._future_version = encode_time_version(time_us + MAX_ZONE_OFFSET_US)
+        self._empty_text = self._tables.key.digest_hash(hash_text(b""))
+        self._get_clock = functools.cache(
+            lambda item: create_clock(stage.get_source(item).contract)
+        )
 
     def merge_rows(self) -> None:
         for statement in _MERGE_SINGLE_CHANGES:
             self._tables.execute(statement)
+        self._tables.execute(_MARK_FUTURE_VERSIONS, (self._future_version,))
         source = f"staged_keys CROSS JOIN staged USING (key) WHERE state = {_CONTESTED}"
         for key, rows in itertools.groupby(self._stage.read_rows(source), lambda row: row.key):
             note_rows = list(rows)
@@ -133,6 +161,8 @@ class HeadMerger:
             heads = Conflict.OTHER_PREFIX
         elif heads is not Conflict.WITHIN_RUN:
             heads = self._find_identity_conflict(source, changes) or heads
+        if heads is Conflict.WITH_DELETION:
+            self._conflicts.add_dispute(key)
         if isinstance(heads, Conflict):
             new_ids = (row_ids[head] for head in candidates.difference(changes.stored))
             self._conflicts.add_conflict(heads, max(new_ids, default=rows[-1].row_id))
@@ -204,6 +234,7 @@ class HeadMerger:
             execute("DELETE FROM resolutions WHERE key = ?", (key,))
         digests = execute("SELECT digest FROM resolutions WHERE key = ?", (key,))
         has_versions = bool(source.contract and source.contract.version_scale)
+        query = "SELECT 1 FROM marks WHERE key = ? AND value = ?"
         changes = Changes(
             stored,
             incoming,
@@ -211,11 +242,13 @@ class HeadMerger:
             {item for (item,) in digests},
             has_versions,
             source.policy.has_ordered_runs,
+            self._get_clock(source.source_id),
+            self._import_version,
+            self._future_version,
+            self._empty_text,
+            lambda value: bool(self._tables.writer.read_integer(query, key, value)),
         )
-        row_ids = {
-            rule.bound_deletion(row.change, changes, self._import_version): row.row_id
-            for row in rows
-        }
+        row_ids = {rule.bound_deletion(row.change, changes): row.row_id for row in rows}
         return changes._replace(incoming=row_ids.keys()), row_ids
 
     def _add_pairs(self, changes: Changes, row_ids: dict[Head, int]) -> None:

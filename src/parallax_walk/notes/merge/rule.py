@@ -1,11 +1,11 @@
 """The merge of one note's changes, as pure functions of sets.
 
 The state of a note is its heads: the changes that no other change follows. If they disagree, only
-an answer can order them. The run of a change matters only if it has no version, or if it
-changes nothing but the patient.
+an answer can order them. The run of a change matters only if it has no version, if it changes
+nothing but the patient, or if its version may be wrong.
 """
 
-from collections.abc import Set
+from collections.abc import Callable, Set
 from typing import NamedTuple
 
 import msgspec
@@ -13,10 +13,13 @@ from blake3 import blake3
 
 from parallax_walk.notes.changes import FILE_NAME_TYPE, FINAL_VERSION, NO_VERSION, Action
 from parallax_walk.notes.digests import DIGEST_BYTES
+from parallax_walk.notes.merge.clocks import MAX_ZONE_OFFSET_US, Clock, is_within
+from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID
 
 # A type of its own, so it is ordered with no version that a source states.
 UNKNOWN_VERSION = b"?"
 LIVE_ACTIONS = (int(Action.UPSERT), int(Action.ADMIT))
+DELETING_ACTIONS = (int(Action.RESTRICT), int(Action.DELETE))
 # The patient and the text of a change that is no head. An empty patient stands for any.
 Payload = tuple[bytes, bytes]
 # In the history of a note that has outlived a deletion without a version.
@@ -40,7 +43,7 @@ class Head(NamedTuple):
 
     @property
     def is_deletion(self) -> bool:
-        return self.action in (Action.RESTRICT, Action.DELETE)
+        return self.action in DELETING_ACTIONS
 
 
 class Changes(NamedTuple):
@@ -50,10 +53,27 @@ class Changes(NamedTuple):
     incoming: Set[Head]
     history: Set[Payload] = frozenset()
     resolutions: Set[bytes] = frozenset()
-    # Whether the source declares versions. Otherwise its deletions are final.
+    # Whether the source declares versions. Otherwise its runs order its deletions.
     has_versions: bool = True
     # Whether the source declares that a later run amends an equal version.
     has_ordered_runs: bool = False
+    clock: Clock = Clock()
+    # The time of this run, and the latest one that a clock in any zone shows.
+    import_version: bytes = FINAL_VERSION
+    future_version: bytes = FINAL_VERSION
+    # The `text_digest` of a deletion that quotes no text.
+    empty_text: bytes = b""
+    # Tests for a version that was in the future, or the `digest_change` of an outdated deletion.
+    has_mark: Callable[[bytes], bool] = frozenset[bytes]().__contains__
+
+    def is_new(self, head: Head) -> bool:
+        return head not in self.stored
+
+    def is_future(self, head: Head) -> bool:
+        return is_before(self.future_version, head.min_version) or self.has_mark(head.min_version)
+
+    def list_former_texts(self) -> set[bytes]:
+        return {text for _, text in self.history} - {b"", RECREATED[1]}
 
 
 def is_before(version: bytes, other: bytes) -> bool:
@@ -65,7 +85,7 @@ def get_next_version(version: bytes) -> bytes:
     return version and version + b"\0"
 
 
-def bound_deletion(change: Head, changes: Changes, import_version: bytes) -> Head:
+def bound_deletion(change: Head, changes: Changes) -> Head:
     """An undated deletion happened between the stored version and the import."""
     if change.min_version or not change.is_deletion:
         return change
@@ -80,7 +100,7 @@ def bound_deletion(change: Head, changes: Changes, import_version: bytes) -> Hea
             for head in changes.stored
             if head.is_live and not is_before(change.max_version, head.max_version)
         ]
-    start, end = max(starts, default=NO_VERSION), change.max_version or import_version
+    start, end = max(starts, default=NO_VERSION), change.max_version or changes.import_version
     end = start if is_before(end, start) else end
     return change._replace(min_version=start, max_version=end, is_undated=True)
 
@@ -99,9 +119,7 @@ def merge_changes(changes: Changes) -> set[Head]:
         head
         for head in (heads if changes.resolutions else ())
         for other in heads
-        # Without the version that it preceded, an undated deletion may be a new one.
-        if (other in changes.incoming or not head.is_undated)
-        and digest_resolution(head, other) in changes.resolutions
+        if _is_overruled(head, other, changes)
     }
     return heads - overruled or heads
 
@@ -111,11 +129,27 @@ def digest_resolution(loser: Head, winner: Head) -> bytes:
     return blake3(msgspec.msgpack.encode(values)).digest(DIGEST_BYTES)
 
 
+def digest_change(head: Head) -> bytes:
+    return blake3(msgspec.msgpack.encode(head[:6])).digest(DIGEST_BYTES)
+
+
+def _is_overruled(loser: Head, winner: Head, changes: Changes) -> bool:
+    """Without the change that it preceded, a deletion with no version of its own may be new."""
+    is_ambiguous = loser.is_undated or (loser.is_deletion and loser[3:5] == winner[3:5])
+    return (winner in changes.incoming or not is_ambiguous) and (
+        digest_resolution(loser, winner) in changes.resolutions
+    )
+
+
 def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
+    if changes.resolutions and _is_overruled(other, head, changes):
+        return False
     if is_before(head.max_version, other.min_version):
-        return not other.min_version.startswith(FILE_NAME_TYPE) or _is_later_file(
+        if other.min_version.startswith(FILE_NAME_TYPE) and not _is_later_file(
             other, head, changes
-        )
+        ):
+            return False
+        return other.min_version == FINAL_VERSION or not _may_be_reversed(head, other, changes)
     is_from_earlier_run = head not in changes.incoming and other in changes.incoming
     has_equal_version = head[3:5] == other[3:5]
     if head.action == Action.UNREADABLE:
@@ -129,7 +163,7 @@ def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
             (head in changes.incoming) != (other in changes.incoming)
         ):
             return is_from_earlier_run
-        return head.action < other.action
+        return head.action < other.action and not _may_be_correction(head, other, changes)
     is_replaced = is_from_earlier_run and not _is_known(other, changes.history)
     if head.is_deletion or head.max_version:
         # Merging two patients need not change the versions of their notes.
@@ -140,11 +174,84 @@ def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
         is_amended = changes.has_ordered_runs and head.text_digest != other.text_digest
         return head.is_live and has_equal_version and is_replaced and (is_moved or is_amended)
     if other.is_deletion:
-        return other.min_version != UNKNOWN_VERSION and not _may_follow(head, other, changes)
+        if (other.is_undated or not changes.is_new(other)) and (
+            _may_follow(head, other, changes) or _may_be_correction(head, other, changes)
+        ):
+            return False
+        return other.min_version != UNKNOWN_VERSION
     if other.max_version:
         # A row may lack a version until its first change, but an unknown text may be the latest.
         return other in changes.incoming or _is_known(head, changes.history)
     return is_replaced and head[:2] != other[:2]
+
+
+def _may_be_reversed(earlier: Head, later: Head, changes: Changes) -> bool:
+    """Whether the versions, by which `earlier` precedes `later`, may be in the wrong order."""
+    if earlier.action == Action.UNREADABLE:
+        return False
+    has_two_sources = len({earlier.source_id, later.source_id} - {EARLIER_SOURCE_ID}) > 1
+    if earlier.is_deletion and later.is_live:
+        return _may_be_retracted(later, earlier, changes, has_two_sources)
+    if earlier.is_deletion or (later.is_live and earlier[:2] == later[:2]):
+        # Each source keeps its own head, with which its next change is compared.
+        return has_two_sources
+    if has_two_sources and later.is_live and changes.is_new(later):
+        return _is_known(later, changes.history) and not changes.is_new(earlier)
+    if not changes.is_new(earlier) or _is_known(earlier, changes.history):
+        return False
+    if later.is_deletion:
+        if not _may_be_correction(earlier, later, changes):
+            return False
+    elif later in changes.incoming or earlier[:2] in {head[:2] for head in changes.stored}:
+        return False
+    return changes.clock.is_confusable(earlier[3:5], later[3:5]) or (
+        not changes.is_new(later)
+        and (has_two_sources or (changes.is_future(later) and not changes.is_future(earlier)))
+    )
+
+
+def _may_be_retracted(live: Head, deletion: Head, changes: Changes, has_two_sources: bool) -> bool:
+    """Whether `deletion` may follow `live`, although its version is earlier."""
+    clock, versions = changes.clock, (deletion.max_version, live.min_version)
+    if changes.is_new(deletion) and changes.has_mark(digest_change(deletion)):
+        return False
+    if has_two_sources or (
+        clock.is_confusable(deletion[3:5], live[3:5]) and not deletion.is_undated
+    ):
+        return True
+    if changes.is_new(deletion):
+        # Everything that a run has happened before it, whatever the source's clock shows.
+        is_bounded_by_run = deletion.is_undated and versions[0] >= changes.import_version
+        arrives_later = live not in changes.incoming and is_within(*versions, clock.max_error_us)
+        return is_bounded_by_run or arrives_later or changes.is_future(live)
+    texts = (changes.list_former_texts() | {deletion.text_digest}) - {changes.empty_text, b""}
+    if texts and live.text_digest not in texts:
+        return False
+    # It may be the retracted row again.
+    return (changes.is_future(live) and not changes.is_future(deletion)) or (
+        deletion.is_undated and is_within(*versions, MAX_ZONE_OFFSET_US)
+    )
+
+
+def _may_be_correction(live: Head, deletion: Head, changes: Changes) -> bool:
+    """Whether `deletion` may be of another version of the note, which `live` has replaced."""
+    if not (live.is_live and deletion.action == Action.DELETE):
+        return False
+    texts = changes.list_former_texts()
+    quotes_other_text = deletion.text_digest not in (live.text_digest, changes.empty_text, b"")
+    if not changes.is_new(live):
+        return quotes_other_text and deletion.text_digest in texts
+    if _is_known(live, changes.history):
+        return False
+    others = [
+        head for head in (*changes.stored, *changes.incoming) if head.is_live and head != live
+    ]
+    if deletion.text_digest == live.text_digest:
+        # A feed also deletes and inserts a note of which only another column has changed.
+        return deletion.patient not in (b"", live.patient) or any(
+            head in changes.stored and head.text_digest == live.text_digest for head in others
+        )
+    return bool(quotes_other_text or texts or others)
 
 
 def _is_later_file(change: Head, other: Head, changes: Changes) -> bool:

@@ -4,11 +4,12 @@ from collections.abc import Mapping
 
 from parallax_walk.notes.contract import Contract
 from parallax_walk.notes.merge import exclusion, snapshots
+from parallax_walk.notes.merge.disputes import release_notes
 from parallax_walk.notes.merge.evidence import add_staged_pairs
 from parallax_walk.notes.merge.guards import check_erased_share
 from parallax_walk.notes.merge.heads import ConflictList, HeadMerger, invalidate_versions
 from parallax_walk.notes.merge.notes import NoteUpdater
-from parallax_walk.notes.merge.options import Conflicts, MergeCounts, MergeOptions
+from parallax_walk.notes.merge.options import Conflicts, DeletedNotes, MergeCounts, MergeOptions
 from parallax_walk.notes.merge.questions import apply_policies, check_placeholders, settle_questions
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS
 from parallax_walk.notes.merge.staging import Stage
@@ -68,6 +69,7 @@ def merge_run(
     )
     updater.apply_current_rows()
     conflicts.raise_first()
+    release_notes(tables, options.deleted_notes == DeletedNotes.KEEP)
     absent_counts = {}
     if options.is_snapshot:
         absent_counts[EARLIER_SOURCE_ID] = _retire_earlier_notes(stage, notices)

@@ -22,7 +22,7 @@ unit_id = ?1 AND +id_digest IS NULL AND EXISTS (
         AND deletion.min_version != x'{UNKNOWN_VERSION.hex()}'
         AND NOT EXISTS (
             SELECT 1 FROM heads WHERE key = CAST(notes.text_digest || notes.patient AS BLOB)
-                AND min_version > deletion.max_version
+                AND min_version > deletion.max_version AND source_id IN (deletion.source_id, 0)
                 AND substr(min_version, 1, 1) = substr(deletion.max_version, 1, 1)))"""
 
 

@@ -14,6 +14,7 @@ from parallax_walk.notes.store.arrivals import ARRIVAL_SCHEMA, has_arrivals, rea
 from parallax_walk.notes.store.database import (
     MERGE_SCHEMA,
     NOTES_FORMAT_VERSION,
+    OPTIONAL_SCHEMA,
     SCHEMA,
     NotesDatabase,
 )
@@ -25,7 +26,7 @@ _INSERT_UNIT = "INSERT INTO units VALUES (?, ?, ?, ?, ?, ?, NULL, 0, ?)"
 _INSERT_NOTE = "INSERT INTO notes VALUES (?, ?, ?, ?, ?, ?, NULL, NULL)"
 _COPIED_TABLES = (
     *("withdrawal_entries", "sources", "heads", "history", "resolutions", "links", "pairs"),
-    *("imports", "origins", *version_4.EARLIER_TABLES),
+    *("imports", "origins", "marks", *version_4.EARLIER_TABLES),
 )
 # A new directory keeps the split and the patient of each note of the previous one, but no note.
 _FORGET_NOTES = (
@@ -55,7 +56,7 @@ def open_tables(writer: StoreWriter, previous_directory: Path | None = None) -> 
             # One snapshot, although a command may be changing it.
             origin.read_integer("BEGIN")
         earlier_import_ids = [] if has_arrivals(origin) else list(read_imports(origin))
-        for statement in ARRIVAL_SCHEMA:
+        for statement in (*ARRIVAL_SCHEMA, *OPTIONAL_SCHEMA):
             writer.execute(statement)
         tables = _convert_store(writer) if origin is writer else _inherit_state(writer, origin)
     for import_id in earlier_import_ids:

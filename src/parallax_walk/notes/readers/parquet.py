@@ -123,7 +123,9 @@ def _read_binary_values(file: pyarrow.parquet.ParquetFile, name: str) -> Iterato
 def _list_values(column: pyarrow.ChunkedArray) -> list[object]:
     """A time becomes whole microseconds in UTC, which is all that `datetime` holds."""
     if pyarrow.types.is_timestamp(column.type):
-        column = column.cast(pyarrow.timestamp("us"), safe=False)
+        has_zone, column = column.type.tz, column.cast(pyarrow.timestamp("us"), safe=False)
+        if has_zone:
+            return [time and f"{time}Z" for time in column.to_pylist()]
     return column.to_pylist()
 
 

@@ -4,13 +4,23 @@ import copy
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
-from parallax_walk.notes.contract import Contract, Order, SourceKind, Status, fold_name
+from parallax_walk.notes.contract import (
+    ZONE_PROPERTY,
+    Contract,
+    Order,
+    SourceKind,
+    Status,
+    Zones,
+    fold_name,
+)
 from parallax_walk.notes.readers.options import ReadOptions
 from parallax_walk.notes.readers.rows import SourceFileError
+from parallax_walk.notes.readers.versions import has_time_zone
 
 CONTENT_ROLES = ("text", "prompt", "completion", "messages")
 ROLES = (*CONTENT_ROLES, "input", "patient", "note_id", "line", "status", "version")
 OTHER_SOURCE_REMEDY = "If this is another system's export, import it with --source NAME"
+_MAX_DATE_LENGTH = 10
 _FLAGS = (
     "has_trailing_separators",
     "allows_omitted_status",
@@ -45,6 +55,14 @@ class Source:
     def match_property(self, name: str, value: str) -> bool:
         """Return whether the source's property `name` is `value`, which its first row decides."""
         return self.contract.properties.setdefault(name, value) == value or self.options.is_removal
+
+    def record_zone(self, time: str) -> None:
+        if len(time) <= _MAX_DATE_LENGTH:
+            return
+        has_zone = has_time_zone(time, self.contract.version_format)
+        zones, properties = Zones.STATED if has_zone else Zones.ABSENT, self.contract.properties
+        if properties.setdefault(ZONE_PROPERTY, zones) != zones:
+            properties[ZONE_PROPERTY] = Zones.MIXED
 
     def _apply_options(self) -> None:
         contract, options = self.contract, self.options

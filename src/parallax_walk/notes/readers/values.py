@@ -112,6 +112,8 @@ def _read_interval(position: str, value: object, source: Source) -> Interval:
             "as in --version-format %Y%m%d, with --replace-answers if the source has stored notes",
             position,
         )
+    if is_time:
+        source.record_zone(text)
     match = None if is_time or source.contract.version_format else COMPACT_TIME.fullmatch(text)
     if match and not source.match_property("version digits", str(len(match[1]))):
         raise SourceFileError(

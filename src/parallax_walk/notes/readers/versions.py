@@ -30,6 +30,7 @@ _RESOLUTIONS_US = {
 }
 _DIRECTIVE = re.compile("%(.)")
 _MICROSECONDS = re.compile(r":\d\d[.,]\d{4}")
+_OFFSET = re.compile(r"[+-]\d\d(?::?\d\d)?$")
 _ISO_TIME = re.compile(r"[\dW-]+(?:.(?P<H>\d\d):?(?P<M>\d\d)?:?(?P<S>\d\d)?(?P<f>[.,]\d)?)?")
 
 
@@ -64,6 +65,13 @@ def parse_iso_time(text: str) -> tuple[int, int]:
         raise ValueError("the text is no ISO 8601 time")
     resolution_us = _RESOLUTIONS_US.get(match.lastgroup or "", _DAY_US)
     return _get_bounds(text, datetime.fromisoformat(text), resolution_us)
+
+
+def has_time_zone(text: str, version_format: str | None = None) -> bool:
+    """`text` is a time that `parse_version` accepts."""
+    if version_format and "%z" in version_format.lower() and _parse_time(text, version_format):
+        return True
+    return text[-1] == "Z" or _OFFSET.search(text, 12) is not None
 
 
 def encode_interval(first_us: int, last_us: int) -> Interval:

@@ -87,6 +87,15 @@ class NoteStore(NotesDatabase, Corpus):
         units = f"SELECT unit_id FROM {'suspensions' if format_version == 4 else 'suspended_units'}"
         return self.read_integer(f"SELECT count(*) FROM notes WHERE unit_id IN ({units})")
 
+    def count_disputed_notes(self) -> int:
+        """Count the other withheld notes that a refused import may retract."""
+        if not self.read_integer("SELECT 1 FROM sqlite_master WHERE name = 'disputed_notes'"):
+            return 0
+        return self.read_integer(
+            """SELECT count(*) FROM disputed_notes CROSS JOIN notes USING (note_id)
+            WHERE number IS NULL AND unit_id NOT IN suspended_units"""
+        )
+
     def read_command_id(self) -> int:
         return self.read_setting("command_id")
 

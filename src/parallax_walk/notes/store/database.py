@@ -55,6 +55,14 @@ MERGE_SCHEMA = (
     "CREATE TABLE suspended_units (unit_id INTEGER PRIMARY KEY)",
     f"PRAGMA user_version = {NOTES_FORMAT_VERSION}",
 )
+# Release 0.6.0 has the same format version, and ignores these tables.
+OPTIONAL_SCHEMA = (
+    # The versions of a note that were in the future when imported, and its outdated retractions.
+    """CREATE TABLE IF NOT EXISTS marks (
+        key BLOB, value BLOB, PRIMARY KEY (key, value)) WITHOUT ROWID""",
+    # The notes that a refused run may retract. They are withheld.
+    "CREATE TABLE IF NOT EXISTS disputed_notes (note_id INTEGER PRIMARY KEY, key BLOB NOT NULL)",
+)
 SCHEMA = (
     "CREATE TABLE IF NOT EXISTS digest_key (fingerprint BLOB NOT NULL)",
     "CREATE TABLE settings (name TEXT PRIMARY KEY, value) WITHOUT ROWID",

@@ -171,6 +171,7 @@ class NoteTables:
         self.execute(
             """CREATE TEMPORARY TABLE placed AS
             SELECT unit_id, note_id, units.is_held_out, unit_id NOT IN suspended_units
+                AND note_id NOT IN (SELECT note_id FROM disputed_notes)
                 AND notes.is_held_out IS NOT 1 - units.is_held_out AS is_used
             FROM pending CROSS JOIN notes USING (note_id) CROSS JOIN units USING (unit_id)"""
         )

@@ -206,6 +206,7 @@ class FhirReader:
             except ValueError:
                 reason = "a deletion's time is invalid; check response.lastModified and timestamp"
                 return BadRow(position, reason, is_uncertain=True)
+            self._source.record_zone(time)
             # A deletion is a version of its own, so its interval equals that of no document.
             last = encode_time_version(last_us, MAX_SEQUENCE_NUMBER + 1)
             # A history was assembled at some time after its entries.
@@ -255,6 +256,8 @@ class FhirReader:
         row = SourceNote(position, self._source.name)
         row.note_id = self._read_key(position, document, context)
         row.interval = document.parse_interval(context.time)
+        if time := (document.meta and document.meta.last_updated) or context.time:
+            self._source.record_zone(time)
         is_in_error = "entered-in-error" in (document.status, document.doc_status)
         is_final = document.doc_status in _FINAL_STATUSES
         if not self._is_removal:
