@@ -64,7 +64,7 @@ class IrregularHospitalModel(HospitalModel):
         return self._merge_numbers(source, self._add_patient())
 
     def _export_notes(self, changed_notes, is_first=False):
-        answers = ("--deleted-notes=keep", "--patient-system=urn:mrn")
+        answers = ("--deleted-notes=keep", "--patient-system=urn:mrn", "--same-text=other-patient")
         exports = super()._export_notes(changed_notes, is_first)
         return [export._replace(answers=answers) for export in exports]
 

@@ -179,7 +179,7 @@ def test_annotations_are_not_read_as_notes(tmp_path):
 def test_encoding_option_garbles_no_other_file(tmp_path):
     run_prepare(tmp_path, "a.parquet", encode_parquet(["Fièvre"]), "--encoding=cp1252")
     report = run_prepare(tmp_path, "a.csv", encode_csv(["Œdème"]), "--encoding=cp1252")
-    assert "without --encoding" in report["error"]
+    assert "with --encoding utf-8" in report["error"]
     assert read_all_notes(tmp_path) == ["Fièvre"]
 
 
@@ -347,8 +347,7 @@ def test_trailing_separators_are_declared_once(tmp_path, content, option):
     assert "--trailing-separators" in run_prepare(tmp_path, "a.csv", content)["error"]
     assert run_prepare(tmp_path, "a.csv", content, option)["added_count"] == 2
     assert read_all_notes(tmp_path) == ["a", "b"]
-    is_remembered = run_prepare(tmp_path, "a.csv", content)["error"] is None
-    assert is_remembered == (option == "--trailing-separators")
+    assert run_prepare(tmp_path, "a.csv", content)["error"] is None
 
 
 @pytest.mark.parametrize(

@@ -166,16 +166,16 @@ def test_heads_of_any_three_intervals_ignore_order_batching_and_repetition():
     payloads = ((b"a", Action.UPSERT), (b"b", Action.UPSERT), (b"", Action.DELETE))
     universe = [Head(b"p", *payload, *interval) for interval in versions for payload in payloads]
     for changes in itertools.combinations(universe, 3):
-        # A text with the version of a deletion is a question unless it is stored before that.
-        has_tie = any(a[3:5] == b[3:5] and a.is_live != b.is_live for a in changes for b in changes)
-        if has_tie and sum(head.is_live for head in changes) > 1:
-            continue
+        # A text with the version of a deletion may remain beside it, which is a question.
+        deleted = {head[3:5] for head in changes if head.is_deletion}
+        tied = {head for head in changes if head.is_live and head[3:5] in deleted}
+        tied = tied if sum(head.is_live for head in changes) > 1 else set()
         expected_heads = merge_changes(Changes(set(), set(changes)))
         for batches in list_all_deliveries(changes):
             heads = set()
             for batch in (*batches, batches[0]):
                 heads = merge_changes(Changes(heads, set(batch)))
-            assert heads == expected_heads
+            assert heads - tied == expected_heads - tied
 
 
 if __name__ == "__main__":

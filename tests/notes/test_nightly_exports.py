@@ -376,14 +376,14 @@ def test_draft_addendum_does_not_skip_an_amendment(tmp_path):
     ("second_text", "expected_text"),
     [("b\nxy", "a\nb\nxy"), ("b\nx", "a\nb\nx"), ("B", "a\nB"), ("b", "a\nb")],
 )
-def test_draft_line_is_omitted_until_it_is_final(tmp_path, second_text, expected_text):
+def test_draft_line_keeps_the_stored_one_until_it_is_final(tmp_path, second_text, expected_text):
     header, options = (*HEADER, "line", "state"), ["--status-column=state", "--draft-status=draft"]
     rows = [(1, 1, text, number, "final") for number, text in enumerate(["a", "b\nxy", "c"], 1)]
     prepare_rows(tmp_path, *rows, header=header, options=options)
     rows[1:] = [(1, 1, second_text, 2, "final"), (1, 1, "C", 3, "draft")]
     for _ in range(2):
         assert prepare_rows(tmp_path, *rows, header=header)["error"] is None
-        assert read_all_notes(tmp_path) == [expected_text]
+        assert read_all_notes(tmp_path) == [f"{expected_text}\nc"]
     prepare_rows(tmp_path, *rows[:2], (1, 1, "C", 3, "final"), header=header)
     assert read_all_notes(tmp_path) == [f"{expected_text}\nC"]
 

@@ -172,7 +172,7 @@ def test_skipped_last_line_truncates_no_stored_note(tmp_path):
         assert read_all_notes(tmp_path) == ["a\nb", "c"]
     drafts = [(1, 1, number, "unsigned", "draft") for number in (1, 2)]
     prepare_rows(tmp_path, *drafts, *rows, header=header)
-    assert read_all_notes(tmp_path) == ["a", "c"]
+    assert read_all_notes(tmp_path) == ["a\nb", "c"]
 
 
 @pytest.mark.parametrize("step", [1, -1])

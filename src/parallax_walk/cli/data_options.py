@@ -40,7 +40,7 @@ _COMMON_OPTIONS = {
     "quoting": ("--quoting", "Whether quotes enclose CSV fields. Default: yes, with a check."),
     "has_trailing_separators": ("--trailing-separators", "CSV rows may end in extra separators."),
     "header_line": ("--header-line", "The line of the CSV header."),
-    "encoding": ("--encoding", "Text encoding, such as cp1252 or utf-16."),
+    "encoding": ("--encoding", "Text encoding, such as cp1252. Default: utf-8."),
     "skips_bad_rows": ("--skip-bad-rows", "Leave out the rows that would fail the run."),
 }
 _IMPORT_OPTIONS = {

@@ -59,10 +59,10 @@ def format_sources(sources: list[dict[str, Any]]) -> str:
         lines.append(source["name"])
         for name, value in source.items():
             if isinstance(value, dict):
-                value = [f"{key} = {item!r}" for key, item in value.items()]
+                value = [f"{key} = {item!r}" for key, item in value.items() if item != {}]
             if isinstance(value, list):
                 value = ", ".join(sorted(map(str, value)))
-            if name != "name" and value not in (False, None):
+            if name != "name" and value not in (False, None, ""):
                 lines.append(f"  {name.replace('_', ' ')}: {value}")
     return "\n".join(lines) or "The directory has no source yet."
 

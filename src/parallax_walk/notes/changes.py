@@ -63,13 +63,15 @@ class Change(msgspec.Struct, gc=False):
     text_without_input: bytes | None = None
     # Whether a delimited file ends in this row, without a line break.
     is_unterminated: bool = False
+    # Of a note that was joined from rows: how many lines of `text` each row completes.
+    line_ends: tuple[int, ...] = ()
 
 
 class Link(msgspec.Struct, gc=False):
     """States that the numbers in `same_patients`, which may be empty, belong to `patient`.
 
-    `key` identifies the record that states it, such as a FHIR Patient. A later version of that key
-    replaces the statement. Without a key it is permanent.
+    `key` identifies the record that states it, such as a FHIR Patient. A later version of that key,
+    or else a later run, replaces the statement. Without a key it is permanent.
     """
 
     source: str
@@ -80,6 +82,8 @@ class Link(msgspec.Struct, gc=False):
     max_version: bytes = NO_VERSION
     file: str = ""
     position: str = ""
+    # Whether the record has no link but these.
+    is_complete: bool = True
 
 
 def encode_time_version(time_us: int, sequence_number: int = 0) -> bytes:

@@ -24,6 +24,19 @@ class Status(StrEnum):
     RETRACTED = "retracted"
 
 
+class SourceFormat(StrEnum):
+    JSONL = "jsonl"
+    JSON = "json"
+    CSV = "csv"
+    PARQUET = "parquet"
+    TEXT = "text"
+
+
+class Quoting(StrEnum):
+    STANDARD = "standard"
+    NONE = "none"
+
+
 class Zones(StrEnum):
     """Whether the times of a source name their zone."""
 
@@ -33,6 +46,16 @@ class Zones(StrEnum):
 
 
 ZONE_PROPERTY = "version zone"
+
+
+class FileOptions(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The fields of ReadOptions that say how a file becomes rows."""
+
+    source_format: SourceFormat | None = None
+    separator: str | None = None
+    quoting: Quoting | None = None
+    header_line: int | None = None
+    encoding: str | None = None
 
 
 class Contract(msgspec.Struct, omit_defaults=True):
@@ -56,6 +79,11 @@ class Contract(msgspec.Struct, omit_defaults=True):
     version_format: str | None = None
     # What all rows must have in common with the first, such as the type of their versions.
     properties: dict[str, str] = {}
+    # By the files' suffix.
+    file_options: dict[str, FileOptions] = {}
+    # The wrappers and the thousands separators of each role's identifiers.
+    number_formats: dict[str, set[str]] = {}
+    allows_markup: bool = False
     has_trailing_separators: bool = False
     allows_omitted_status: bool = False
     ignores_leading_zeros: bool = False

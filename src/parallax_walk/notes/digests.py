@@ -46,6 +46,8 @@ class DigestKey:
     def __init__(self, key: bytes) -> None:
         self.key = key
         self.fingerprint = self.digest_hash(b"fingerprint")
+        # The `text_digest` of a retraction that quotes no text.
+        self.empty_text = self.digest_hash(hash_text(b""))
         cipher = Cipher(algorithms.AES(blake3(b"cipher", key=key).digest()), modes.ECB())
         self.encrypt_hashes = cipher.encryptor().update
         self.decrypt_hashes = cipher.decryptor().update

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.notes.changes import ImportRefusedError
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
 from parallax_walk.notes.merge.disputes import DisputeError, withhold_notes
@@ -95,8 +95,10 @@ def prepare_notes(
                 report.error += _withhold_disputed_notes(writer, site, error.note_keys)
             return report
         report.is_committed = True
-        if restores.is_restore_unconfirmed(writer, site.withdrawals_path):
-            reader.report.notices.append(f"Warning: {restores.RESTORE_MESSAGE}.")
+        # An error recurs in `complete_command`, which reports it with the remedy.
+        with contextlib.suppress(StorageError):
+            if restores.is_restore_unconfirmed(writer, site.withdrawals_path):
+                reader.report.notices.append(f"Warning: {restores.RESTORE_MESSAGE}.")
         report.error = complete_command(writer, site.withdrawals_path)
     return report
 
@@ -118,6 +120,8 @@ def _import_records(
     all_sources = read_sources(patients.tables.writer)
     earlier_digests = EarlierDigests(patients.withdrawals, options.earlier_id_type)
     stage = Stage(patients, all_sources, options.held_out_fraction, earlier_digests)
+    if options.merge.replaces_answers:
+        stage.spellings.unchecked_sources.clear()
     with contextlib.closing(reader.read_records(list_contracts(all_sources))) as records:
         stage.add_records(records, options.merge.restores_withdrawn)
     if options.merge.is_snapshot and read_options.skips_bad_rows and reader.count_unread_rows():
@@ -126,7 +130,7 @@ def _import_records(
             "nothing was changed, because --snapshot would erase the notes of the rows that "
             "--skip-bad-rows leaves out; correct these rows, or omit one of the two options",
         )
-    sources = update_sources(stage, reader.contracts, options.merge)
+    sources = update_sources(stage, reader.contracts, reader.list_exported_sources(), options.merge)
     counts = merge_run(stage, sources, options.merge, reader.report.notices)
     counts.withheld_count = publish_notes(patients, options.held_out_fraction)
     return counts

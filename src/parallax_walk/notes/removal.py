@@ -9,8 +9,10 @@ from pathlib import Path
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.changes import Action, Change
 from parallax_walk.notes.identifiers import add_prefix
+from parallax_walk.notes.merge.evidence import add_requested_pairs
 from parallax_walk.notes.merge.options import SamePatient
 from parallax_walk.notes.merge.patients import Pair, Patients, Question
+from parallax_walk.notes.merge.spellings import pair_requested_numbers
 from parallax_walk.notes.merge.splits import publish_notes
 from parallax_walk.notes.migrations.binary_identifiers import EarlierIdType
 from parallax_walk.notes.migrations.digests import EarlierDigests
@@ -37,11 +39,11 @@ _BOTH_WITHDRAWN_HINT = (
     "--different, and then import its notes with `parallax data prepare --restore-withdrawn`."
 )
 _QUESTION = (
-    "not complete: {}. Each has shared a note or a link with another number, or an earlier release "
-    "merged it with one, and no link says whether they are one patient. The notes in doubt are "
-    "withheld, and not erased. Repeat the request with --moved-notes same-patient to erase them, "
-    "or with --moved-notes other-patient to use them again. If an earlier release merged two "
-    "patients, first import all notes of both again"
+    "not complete: {}. Each has shared a note, texts, a link or its digits with another number, or "
+    "an earlier release merged it with one, and no link says whether they are one patient. The "
+    "notes in doubt are withheld, and not erased. Repeat the request with --moved-notes "
+    "same-patient to erase them, or with --moved-notes other-patient to use them again. If an "
+    "earlier release merged two patients, first import all notes of both again"
 )
 
 
@@ -206,6 +208,8 @@ def _withdraw_patients(
         requests.record_request(withdrawals, (Kind.PATIENT, number))
         withdrawals.record_entries([build_folded_entry(key, patient_id)])
     patients.update_units()
+    pair_requested_numbers(patients, patient_ids)
+    add_requested_pairs(patients, numbers)
 
     def answer_question(question: Question) -> dict[Pair, bool]:
         """Answer for the pairs of the requested numbers first, which may settle the question."""

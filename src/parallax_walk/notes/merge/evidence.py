@@ -1,15 +1,19 @@
 """Finds the pairs of record numbers that share texts, or a note that the site's list names."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from parallax_walk.notes.digests import DIGEST_BYTES, KEY_BYTES, hash_text
 from parallax_walk.notes.merge.patients import Cause, Patients
+from parallax_walk.notes.merge.rule import LIVE_ACTIONS
 from parallax_walk.notes.note import list_equivalent_texts
-from parallax_walk.notes.withdrawals.entries import Entry, Kind
+from parallax_walk.notes.store.tables import NoteTables
+from parallax_walk.notes.withdrawals.entries import Entry, Kind, format_entry_test
 
 # Enough rows to find a third patient, and so a template, beside several numbers of two.
 _MAX_HOLDER_COUNT = 16
+# One shared text is evidence about a patient with at most this many notes.
+MAX_SMALL_NOTE_COUNT = 2
 
 
 def format_prefix_test(column: str, prefix: str) -> str:
@@ -38,6 +42,27 @@ WHERE id_digest IS NULL AND patient != x''
         OR EXISTS (SELECT 1 FROM withdrawal_entries WHERE kind = '{Kind.TEXT_OF_PATIENT}'
             AND {format_prefix_test("value", "text_value")}))
 GROUP BY text_value"""
+_IS_WITHDRAWN = format_entry_test(Kind.PATIENT, "patient")
+# Each text that a withdrawn patient has had, whether or not it was ever stored.
+_CREATE_WITHDRAWN_TEXTS = """CREATE TEMPORARY TABLE withdrawn_texts (
+    text_digest, patient, PRIMARY KEY (text_digest, patient), UNIQUE (patient, text_digest))"""
+_COPY_WITHDRAWN_TEXTS = f"""INSERT OR IGNORE INTO withdrawn_texts SELECT text_digest, patient
+FROM {{}} WHERE text_digest NOT IN (x'', ?) AND patient IN (
+    SELECT value FROM withdrawal_entries WHERE kind = '{Kind.PATIENT}' AND is_withdrawn)"""
+# The new notes with an identifier and such a text.
+_SELECT_REISSUED_NOTES = f"""
+SELECT text_digest, patient, min(row_id) FROM new_rows CROSS JOIN staged USING (row_id)
+WHERE id_digest IS NOT NULL AND patient != x'' AND action IN {LIVE_ACTIONS}
+    AND text_digest IN (SELECT text_digest FROM withdrawn_texts) AND NOT {_IS_WITHDRAWN}
+    AND NOT EXISTS (
+        SELECT 1 FROM history WHERE key = staged.key AND text_digest = staged.text_digest)
+GROUP BY text_digest"""
+_SELECT_WITHDRAWN_HOLDERS = f"""{_SELECT_HOLDERS} UNION SELECT * FROM (
+    SELECT patient FROM withdrawn_texts WHERE text_digest = ?1 LIMIT {_MAX_HOLDER_COUNT})"""
+_SELECT_SHARED_STORED_TEXTS = """
+SELECT text FROM notes CROSS JOIN texts USING (note_id) WHERE unit_id = ?1 AND EXISTS (
+    SELECT 1 FROM notes AS other WHERE text_digest = notes.text_digest AND unit_id != ?1)
+GROUP BY +text_digest"""
 _SELECT_LISTED_OWNERS = f"""
 SELECT patient, substr(value, {DIGEST_BYTES + 1}), row_id
 FROM withdrawal_entries CROSS JOIN staged ON key = substr(value, 1, {DIGEST_BYTES})
@@ -50,6 +75,61 @@ def add_staged_pairs(patients: Patients) -> None:
     for patient, owner, row_id in execute(_SELECT_LISTED_OWNERS).fetchall():
         patients.add_pair(patient, owner, Cause.KEY, row_id)
     _add_text_pairs(patients, execute(_SELECT_SHARED_TEXTS))
+    if patients.withdrawals.list_values(Kind.PATIENT):
+        _add_reissued_pairs(patients)
+
+
+def add_requested_pairs(patients: Patients, numbers: list[bytes]) -> None:
+    """Call it before erasing these patients, whose texts another number may have too."""
+    tables = patients.tables
+    for unit_id in set(map(patients.find_holder, numbers)) - {0}:
+        rows = tables.execute(_SELECT_SHARED_STORED_TEXTS, (unit_id,))
+        holders = Counter(_list_holders(patients, _encrypt_text(tables, text)) for (text,) in rows)
+        for pair, text_count in holders.items():
+            is_withdrawn = (patients.withdrawals.is_withdrawn((Kind.PATIENT, n)) for n in pair)
+            if len(pair) == 2 and text_count > 1 and not all(is_withdrawn):
+                patients.add_pair(pair[0], pair[1], Cause.TEXTS)
+
+
+def _add_reissued_pairs(patients: Patients) -> None:
+    """A merge may give the notes of a withdrawn patient a new number and new identifiers."""
+    tables, key, withdrawals = patients.tables, patients.tables.key, patients.withdrawals
+    tables.execute(_CREATE_WITHDRAWN_TEXTS)
+    for table in ("heads", "history"):
+        tables.execute(_COPY_WITHDRAWN_TEXTS.format(table), (key.empty_text,))
+    withdrawn = set(withdrawals.list_values(Kind.PATIENT))
+    rows = (
+        (key.digest_hash(key.decrypt_hashes(value[:KEY_BYTES])), value[KEY_BYTES:])
+        for value in withdrawals.list_values(Kind.TEXT_OF_PATIENT)
+        if value[KEY_BYTES:] in withdrawn
+    )
+    tables.writer.execute_many("INSERT OR IGNORE INTO withdrawn_texts VALUES (?, ?)", rows)
+
+    def list_holders(text_digest: bytes) -> set[bytes]:
+        rows = tables.execute(_SELECT_WITHDRAWN_HOLDERS, (text_digest,))
+        return {patients.find_unit_root(number) for (number,) in rows if number}
+
+    for text_digest, patient, row_id in tables.execute(_SELECT_REISSUED_NOTES).fetchall():
+        holders = list_holders(text_digest)
+        if len(holders) != 2 or (root := patients.find_unit_root(patient)) not in holders:
+            continue
+        [owner] = holders - {root}
+        if not patients.is_undecided((patient, owner)):
+            continue
+        query = "SELECT DISTINCT text_digest FROM notes WHERE unit_id = ?"
+        texts = {item for (item,) in tables.execute(query, (patients.find_holder(patient),))}
+        query = "SELECT text_digest FROM withdrawn_texts WHERE patient = ?"
+        numbers = (number for number in withdrawn if patients.find_unit_root(number) == owner)
+        owner_texts = {row[0] for number in numbers for row in tables.execute(query, (number,))}
+        if sum(list_holders(item) == holders for item in texts & owner_texts) > 1:
+            patients.add_pair(patient, owner, Cause.TEXTS, row_id)
+        # Between two patients with further notes, one text is a rare template.
+        elif min(len(texts), len(owner_texts)) <= MAX_SMALL_NOTE_COUNT:
+            patients.add_pair(patient, owner, Cause.TEXT, row_id)
+
+
+def _encrypt_text(tables: NoteTables, text: bytes) -> bytes:
+    return tables.key.encrypt_hashes(hash_text(list_equivalent_texts(text)[0]))
 
 
 def add_listed_pairs(patients: Patients, entries: list[Entry]) -> None:
@@ -98,7 +178,5 @@ def _has_further_text(patients: Patients, holders: tuple[bytes, ...], value: byt
     tables = patients.tables
     query = "SELECT text FROM notes CROSS JOIN texts USING (note_id) WHERE unit_id IN (?, ?)"
     rows = tables.execute(f"{query} AND +id_digest IS NULL", [*map(patients.find_holder, holders)])
-    values = {
-        tables.key.encrypt_hashes(hash_text(list_equivalent_texts(text)[0])) for (text,) in rows
-    }
+    values = {_encrypt_text(tables, text) for (text,) in rows}
     return any(_list_holders(patients, other) == holders for other in values - {value})

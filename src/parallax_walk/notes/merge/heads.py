@@ -10,13 +10,11 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from parallax_walk.notes.changes import (
-    FINAL_VERSION,
     NO_VERSION,
     TIME_TYPE,
     Action,
     encode_time_version,
 )
-from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.merge import rule
 from parallax_walk.notes.merge.clocks import MAX_ZONE_OFFSET_US, create_clock
 from parallax_walk.notes.merge.conflicts import (
@@ -109,15 +107,6 @@ def write_heads(tables: NoteTables, key: bytes, heads: set[Head], others: Iterab
             tables.execute("INSERT OR IGNORE INTO history VALUES (?, ?, ?)", (key, *payload))
 
 
-def invalidate_versions(tables: NoteTables, source_id: int, has_versions: bool) -> None:
-    """Call it if the source's stored versions are not comparable with its next ones."""
-    tables.execute(
-        """UPDATE OR REPLACE heads SET min_version = ?1, max_version = ?1, is_undated = 0
-        WHERE source_id = ?2 AND min_version NOT IN (x'', ?3)""",
-        (UNKNOWN_VERSION if has_versions else NO_VERSION, source_id, FINAL_VERSION),
-    )
-
-
 class HeadMerger:
     """Valid for one run. It fills the temporary tables that say what each staged row means."""
 
@@ -129,7 +118,6 @@ class HeadMerger:
         time_us = time.time_ns() // 1000
         self._import_version = encode_time_version(time_us)
         self._future_version = encode_time_version(time_us + MAX_ZONE_OFFSET_US)
-        self._empty_text = self._tables.key.digest_hash(hash_text(b""))
         self._get_clock = functools.cache(
             lambda item: create_clock(stage.get_source(item).contract)
         )
@@ -245,7 +233,7 @@ class HeadMerger:
             self._get_clock(source.source_id),
             self._import_version,
             self._future_version,
-            self._empty_text,
+            self._tables.key.empty_text,
             lambda value: bool(self._tables.writer.read_integer(query, key, value)),
         )
         row_ids = {rule.bound_deletion(row.change, changes): row.row_id for row in rows}

@@ -1,8 +1,10 @@
 """Makes the stored notes agree with the heads that a run has changed."""
 
 from parallax_walk.notes.changes import Action
+from parallax_walk.notes.merge import truncations
 from parallax_walk.notes.merge.conflicts import Conflict
 from parallax_walk.notes.merge.heads import ConflictList, write_heads
+from parallax_walk.notes.merge.lines import is_first_row
 from parallax_walk.notes.merge.options import MergeCounts
 from parallax_walk.notes.merge.rule import UNKNOWN_VERSION, Head
 from parallax_walk.notes.merge.staging import Row, Stage
@@ -11,8 +13,6 @@ from parallax_walk.notes.note import is_example
 from parallax_walk.notes.store.database import DIGEST_INDICES, NUMBER_INDICES
 from parallax_walk.notes.store.tables import StoredNote
 
-# A truncated text may end in an ellipsis or in a replacement character.
-_TRUNCATION_MARK_BYTES, _MIN_TRUNCATED_BYTES = 4, 32
 # The unit of a staged row's patient, or else of its text.
 _UNIT = """(SELECT coalesce(successor_id, unit_id) FROM units
     WHERE digest = iif(staged.patient = x'', staged.text_digest, staged.patient))"""
@@ -53,6 +53,8 @@ class NoteUpdater:
     def __init__(self, stage: Stage, counts: MergeCounts, conflicts: ConflictList) -> None:
         self._stage, self._tables = stage, stage.tables
         self._counts, self._conflicts = counts, conflicts
+        # The amendments that may have lost the end of their text.
+        self.cut_row_ids: list[int] = []
 
     def apply_deletions(self) -> None:
         tables = self._tables
@@ -152,13 +154,17 @@ class NoteUpdater:
         return True
 
     def _review_amendment(self, row: Row, stored_text: bytes, text: bytes) -> None:
-        policy = self._stage.get_source(row.change.source_id).policy
-        if is_example(stored_text) != is_example(text) and not policy.trusts_note_ids:
+        source = self._stage.get_source(row.change.source_id)
+        if is_example(stored_text) != is_example(text) and not source.policy.trusts_note_ids:
             self._conflicts.add_conflict(Conflict.OTHER_TYPE, row.row_id)
-        start = text[: max(_MIN_TRUNCATED_BYTES, len(text) - _TRUNCATION_MARK_BYTES)]
-        is_truncated = len(text) < len(stored_text) and stored_text.startswith(start)
+        is_truncated = truncations.is_truncated(stored_text, text)
         if is_truncated and row.row_id in self._stage.unterminated_row_ids:
             self._conflicts.add_conflict(Conflict.UNTERMINATED, row.row_id)
+        is_cut = truncations.is_cut(stored_text, text) or (
+            source.has_lines and is_first_row(self._tables, row.key, stored_text, text)
+        )
+        if is_cut:
+            self.cut_row_ids.append(row.row_id)
         self._counts.amended_count += 1
         self._counts.truncated_count += is_truncated
-        self._counts.shortened_count += is_truncated or 2 * len(text) < len(stored_text)
+        self._counts.shortened_count += is_cut or is_truncated or 2 * len(text) < len(stored_text)

@@ -12,13 +12,10 @@ from typing import NamedTuple
 
 from parallax_walk.notes.digests import DIGEST_BYTES
 from parallax_walk.notes.merge.components import Components
+from parallax_walk.notes.merge.links import read_links
 from parallax_walk.notes.merge.units import regroup_units
 from parallax_walk.notes.withdrawals.entries import Kind, Withdrawals
 
-_SELECT_CURRENT_LINKS = """
-SELECT patient, other FROM links AS link INDEXED BY stated_links WHERE patient != other
-    AND (max_version = x'' OR NOT EXISTS (
-        SELECT 1 FROM links WHERE key = link.key AND min_version > link.max_version))"""
 _SELECT_HOLDER = """
 SELECT notes.unit_id FROM units CROSS JOIN notes
 ON notes.unit_id = coalesce(successor_id, units.unit_id) WHERE digest = ? LIMIT 1"""
@@ -29,7 +26,9 @@ class Cause(StrEnum):
     TEXTS = "texts"
     # One text of a withdrawn patient.
     TEXT = "text"
-    # A source has linked the two, and no longer does. Only a removal asks about it.
+    # The two differ only in their number format.
+    SPELLING = "spelling"
+    # A source has linked the two, and may no longer do so. Only a removal asks about it.
     FORMER_LINK = "former link"
     # An earlier release has merged the two. They remain one unit until an answer denies that.
     EARLIER_MERGE = "earlier merge"
@@ -44,7 +43,7 @@ class Pair(NamedTuple):
 class Question(NamedTuple):
     """`numbers` has one number of each patient who has notes and is not withdrawn.
 
-    Unless `has_several_units`, an earlier release has merged them all.
+    Unless `has_several_units`, an earlier release or a doubtful link has merged them all.
     """
 
     pairs: list[Pair]
@@ -66,13 +65,14 @@ class Patients:
     def update_units(self) -> None:
         """Call it after a link or an answer was stored."""
         overruled = set(self._read_pairs(Kind.OVERRULED_LINK))
-        stated = (tuple(sorted(row)) for row in self.tables.execute(_SELECT_CURRENT_LINKS))
+        stated, doubtful = read_links(self.tables)
         links = {*self._read_pairs(Kind.SAME_PATIENT), *stated} - overruled
         self._links = Components(links)
         self.find_root = self._links.find_root
         self._denials = set(map(self._get_roots, self._read_pairs(Kind.SAME_PATIENT, False)))
         query = "SELECT patient, other FROM pairs WHERE cause = ?"
-        merges = filter(self.is_undecided, self.tables.execute(query, (Cause.EARLIER_MERGE,)))
+        doubtful.update(self.tables.execute(query, (Cause.EARLIER_MERGE,)))
+        merges = filter(self.is_undecided, doubtful)
         self._units = Components([*links, *merges])
         self._unit_members = self._units.list_members()
         self.merged_count += regroup_units(self.withdrawals, list(self._unit_members.values()))
@@ -173,7 +173,7 @@ class Patients:
         holders = {node: unit_id for node in nodes if (unit_id := self.find_holder(node))}
         withdrawn, numbers = nodes & all_withdrawn, holders.keys() - all_withdrawn
         # A snapshot may have erased the texts that the other number now has in another split.
-        new_text_pairs = (pair for pair in edges if pair.cause == Cause.TEXTS)
+        new_text_pairs = (pair for pair in edges if pair.cause in (Cause.TEXTS, Cause.SPELLING))
         occupied = withdrawn.union(
             holders, *(edges[pair] for pair in new_text_pairs if pair in self.new_pairs)
         )

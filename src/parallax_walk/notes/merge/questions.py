@@ -16,6 +16,10 @@ _REASONS = {
         "same-patient for a merge or a changed number, or --moved-notes other-patient if it was "
         "misfiled"
     ),
+    Cause.SPELLING: (
+        "in {:,} case(s), two record numbers differ only in their format, such as thousands "
+        "separators; export both in one format, or pass --moved-notes same-patient or other-patient"
+    ),
     Cause.TEXTS: (
         "in {:,} case(s), two record numbers have several texts that no other patient has; pass "
         "--same-text same-patient for a merge or a changed number, or else --moved-notes "
@@ -72,6 +76,7 @@ def settle_questions(stage: Stage, options: MergeOptions) -> None:
     # A nightly job may declare that single texts are templates, which must not hide a new number.
     is_policy = options.moved_notes and options.moved_notes.is_policy
     answers[Cause.TEXTS] = answers[Cause.TEXT] or (None if is_policy else answers[Cause.KEY])
+    answers[Cause.SPELLING] = None if is_policy else answers[Cause.KEY]
     query = f"SELECT patient, min(row_id) FROM staged WHERE action IN {LIVE_ACTIONS} GROUP BY 1"
     named = {patients.find_root(number): row_id for number, row_id in stage.tables.execute(query)}
 

@@ -1,26 +1,31 @@
 """The steps that apply a staged run to the store."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 
-from parallax_walk.notes.contract import Contract
+from parallax_walk.notes.contract import Contract, fold_name
 from parallax_walk.notes.merge import exclusion, snapshots
 from parallax_walk.notes.merge.disputes import release_notes
 from parallax_walk.notes.merge.evidence import add_staged_pairs
-from parallax_walk.notes.merge.guards import check_erased_share
-from parallax_walk.notes.merge.heads import ConflictList, HeadMerger, invalidate_versions
+from parallax_walk.notes.merge.guards import (
+    check_changed_keys,
+    check_erased_share,
+    check_key_column,
+)
+from parallax_walk.notes.merge.heads import ConflictList, HeadMerger
 from parallax_walk.notes.merge.notes import NoteUpdater
 from parallax_walk.notes.merge.options import Conflicts, DeletedNotes, MergeCounts, MergeOptions
 from parallax_walk.notes.merge.questions import apply_policies, check_placeholders, settle_questions
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS
+from parallax_walk.notes.merge.scales import convert_versions
 from parallax_walk.notes.merge.staging import Stage
 from parallax_walk.notes.migrations.sources import check_inherited_sources
 from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID, Source, add_source, write_source
 
 
 def update_sources(
-    stage: Stage, contracts: Mapping[str, Contract], options: MergeOptions
+    stage: Stage, contracts: Mapping[str, Contract], names: Set[str], options: MergeOptions
 ) -> list[Source]:
-    """Store the contracts and the policies of the run's sources, and return these."""
+    """Store the contracts and the policies of the run's sources. Return those in `names`."""
     sources = [add_source(stage.sources, name) for name in contracts]
     for source in sources:
         stored, contract, policy = source.contract, contracts[source.name], source.policy
@@ -30,16 +35,21 @@ def update_sources(
                 source.source_id,
                 *[EARLIER_SOURCE_ID] * bool(policy.earlier_format_version),
             ):
-                invalidate_versions(stage.tables, source_id, bool(contract.version_scale))
+                convert_versions(stage.tables, source_id, stored, contract)
+        key_columns = {
+            fold_name(item.columns.get("note_id", "")) for item in (stored or contract, contract)
+        }
+        if len(key_columns - {""}) > 1 and not options.is_snapshot:
+            check_key_column(stage, source.source_id)
         if options.moved_notes and options.moved_notes.is_policy:
             policy.moved_notes = options.moved_notes
         if options.conflicts in (Conflicts.LATER_RUN, Conflicts.ASK):
             policy.has_ordered_runs = options.conflicts == Conflicts.LATER_RUN
         policy.trusts_note_ids |= options.trusts_note_ids
-        policy.has_snapshot |= options.is_snapshot
+        policy.has_snapshot |= options.is_snapshot and source.name in names
         source.contract = contract
         write_source(stage.tables.writer, source)
-    return sources
+    return [source for source in sources if source.name in names]
 
 
 def merge_run(
@@ -50,6 +60,7 @@ def merge_run(
     conflicts, source_ids = ConflictList(stage), {source.source_id for source in sources}
     listed_count = patients.withdrawals.removed_count
     patients.update_units()
+    had_notes = tables.find_note("1") is not None
     merger = HeadMerger(stage, options, conflicts)
     merger.merge_rows()
     conflicts.raise_first()
@@ -75,6 +86,9 @@ def merge_run(
         absent_counts[EARLIER_SOURCE_ID] = _retire_earlier_notes(stage, notices)
         absent_counts |= {item: snapshots.delete_absent_notes(tables, item) for item in source_ids}
         counts.absent_count = sum(absent_counts.values())
+    elif had_notes:
+        for source in sources:
+            check_changed_keys(stage, source, options.replaces_answers)
 
     add_staged_pairs(patients)
     check_placeholders(stage, options)
@@ -91,7 +105,9 @@ def merge_run(
     ) - (counts.added_count + counts.amended_count + counts.outdated_count + counts.withdrawn_count)
     counts.removed_count = patients.withdrawals.removed_count - listed_count
     check_inherited_sources(tables, sources if counts.added_count else [])
-    check_erased_share(tables, source_ids, counts, absent_counts, options.max_erased_count)
+    check_erased_share(
+        stage, source_ids, counts, absent_counts, updater.cut_row_ids, options.max_erased_count
+    )
     counts.removed_count += listed_count
     counts.merged_patient_count = patients.merged_count
     return counts

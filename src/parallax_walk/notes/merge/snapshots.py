@@ -4,7 +4,8 @@ from parallax_walk.notes.changes import Action
 from parallax_walk.notes.digests import DIGEST_BYTES
 from parallax_walk.notes.merge.heads import read_heads, write_heads
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION, get_next_version
-from parallax_walk.notes.store.tables import IS_UNIDENTIFIED_TEXT, NoteTables
+from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID
+from parallax_walk.notes.store.tables import IS_UNIDENTIFIED_TEXT, NoteTables, StoredNote
 
 _SELECT_ABSENT_KEYS = f"""
 SELECT DISTINCT key FROM heads WHERE source_id = {{}} AND action IN {LIVE_ACTIONS}
@@ -34,12 +35,26 @@ def delete_absent_notes(tables: NoteTables, source_id: int) -> int:
             heads = {deletion}
             tables.execute("DELETE FROM resolutions WHERE key = ?", (key,))
             for note in tables.drain_notes("id_digest = ?", key):
-                tables.retire_note(note)
+                if _has_other_source(tables, note, source_id):
+                    query = "UPDATE notes SET id_digest = NULL WHERE note_id = ?"
+                    tables.execute(query, (note.note_id,))
+                else:
+                    tables.retire_note(note)
         write_heads(tables, key, heads, stored - heads)
         if len(key) > DIGEST_BYTES:
             _delete_text(tables, key[:DIGEST_BYTES], key[DIGEST_BYTES:])
     tables.execute("DROP TABLE absent")
     return tables.deleted_count - deleted_count
+
+
+def _has_other_source(tables: NoteTables, note: StoredNote, source_id: int) -> bool:
+    """Whether `note` also stands for a note that another source has without an identifier."""
+    condition = "text_digest = ? AND unit_id = ? AND note_id != ?"
+    return not tables.find_note(condition, note.text_digest, note.unit_id, note.note_id) and any(
+        head.is_live and head.source_id not in (source_id, EARLIER_SOURCE_ID)
+        for number in tables.list_numbers(note.unit_id) or [tables.key.digest_patient_id("")]
+        for head in read_heads(tables, note.text_digest + number)
+    )
 
 
 def _delete_text(tables: NoteTables, text_digest: bytes, patient: bytes) -> None:

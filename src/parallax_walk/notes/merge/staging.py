@@ -5,6 +5,8 @@ import itertools
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+import msgspec
+
 from parallax_walk.notes.changes import Action, Change, ImportRefusedError, Link
 from parallax_walk.notes.digests import (
     DIGEST_BYTES,
@@ -14,8 +16,11 @@ from parallax_walk.notes.digests import (
     hash_text,
     is_hash_held_out,
 )
+from parallax_walk.notes.merge.lines import append_stored_lines
+from parallax_walk.notes.merge.links import LinkUpdater
 from parallax_walk.notes.merge.patients import Cause, Patients
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS, Head
+from parallax_walk.notes.merge.spellings import SpellingFinder
 from parallax_walk.notes.migrations.digests import EarlierDigests
 from parallax_walk.notes.migrations.texts import (
     add_dropped_input,
@@ -44,10 +49,6 @@ INSERT INTO units (digest, is_patient, has_split, is_held_out) SELECT ?1, 1, 0, 
     WHEN {format_entry_test(SPLIT_KINDS[1], "?1")} THEN 1
     WHEN {format_entry_test(SPLIT_KINDS[0], "?1")} THEN 0 ELSE ?2 END
 WHERE NOT EXISTS (SELECT 1 FROM units WHERE digest = ?1)"""
-_INSERT_LINK = """
-INSERT INTO links VALUES (?, ?, ?, ?, ?) ON CONFLICT (key, patient, other) DO UPDATE
-SET min_version = max(min_version, excluded.min_version),
-    max_version = max(max_version, excluded.max_version)"""
 
 
 class Row(NamedTuple):
@@ -75,10 +76,15 @@ class Stage:
         self._held_out_fraction, self._earlier_digests = held_out_fraction, earlier_digests
         self._register_patient = functools.lru_cache(_CACHED_PATIENT_COUNT, True)(self._add_patient)
         self._no_patient = self.tables.key.digest_patient_id("")
+        self._has_drafts = False
         self._file_indices: dict[str, int] = {}
         self.unterminated_row_ids: set[int] = set()
         # The links that have shown a pair.
         self._links: dict[int, Link] = {}
+        self._link_updater, self.spellings = (
+            LinkUpdater(self.tables),
+            SpellingFinder(patients, sources),
+        )
         for table in _TABLES:
             self.tables.execute(f"CREATE TEMPORARY TABLE {table}")
 
@@ -92,7 +98,12 @@ class Stage:
             if record.action is draft_action:
                 digest = self.tables.key.digest_note_id(record.key or "")
                 self.tables.execute("INSERT OR IGNORE INTO draft_keys VALUES (?)", (digest,))
+                self._has_drafts = True
                 continue
+            if record.line_ends and record.text and self._has_drafts:
+                append_stored_lines(self.tables, record)
+            if record.source in self.spellings.unchecked_sources:
+                self.spellings.check_key(record)
             if record.text_without_input:
                 add_dropped_input(self.patients.withdrawals, record)
             if restores_withdrawn and record.action in LIVE_ACTIONS:
@@ -107,6 +118,8 @@ class Stage:
         self._write_batch(batch)
         self._register_patient.cache_clear()
         self.tables.execute(f"CREATE INDEX staged_by_key ON staged ({HEAD_COLUMNS})")
+        self._link_updater.drop_omitted_links()
+        self.spellings.add_pairs()
 
     def read_rows(self, source: str) -> Iterator[Row]:
         """`source` is the end of a query, which includes the table `staged`."""
@@ -150,7 +163,7 @@ class Stage:
             NOTE_ID_KIND, [item.key for item in changes if item.key]
         )
         next_id_digest = iter(_split_values(id_digests, DIGEST_BYTES)).__next__
-        hashes, rows, texts = [], [], []
+        hashes, rows, texts, line_ends = [], [], [], []
         for (row_id, change), patient in zip(batch.items(), patients, strict=True):
             id_digest = next_id_digest() if change.key else None
             text_hash = hash_text(change.text)
@@ -160,6 +173,8 @@ class Stage:
             text_digest = bytearray(key.digest_hash(text_hash))
             note_key = id_digest or text_digest + (patient or self._no_patient)
             hashes.append(text_hash)
+            if len(change.line_ends) > 1:
+                line_ends.append((note_key, text_digest, msgspec.msgpack.encode(change.line_ends)))
             texts.append((row_id, bytearray(change.text), note_key, text_digest))
             rows.append(
                 [
@@ -173,6 +188,9 @@ class Stage:
         for row, value in zip(rows, values, strict=True):
             row.append(value)
         self.tables.writer.execute_many(f"INSERT INTO staged VALUES (?{', ?' * 11})", rows)
+        self.tables.writer.execute_many(
+            "INSERT OR IGNORE INTO line_ends VALUES (?, ?, ?)", line_ends
+        )
         if self.tables.last_note_id:
             self.tables.writer.execute_many(_INSERT_NEW_TEXT, texts)
         else:
@@ -182,22 +200,14 @@ class Stage:
     def _add_patient(self, patient_id: str) -> bytes:
         digest = self.tables.key.digest_patient_id(patient_id)
         is_held_out = is_hash_held_out(hash_folded_patient_id(patient_id), self._held_out_fraction)
-        self.tables.execute(_INSERT_PATIENT, (digest, int(is_held_out)))
+        is_new = self.tables.execute(_INSERT_PATIENT, (digest, int(is_held_out))).rowcount > 0
+        self.spellings.add_number(patient_id, digest, is_new)
         return digest
 
     def _add_link(self, row_id: int, link: Link) -> None:
-        key, execute = self.tables.key, self.tables.execute
-        patient, digest = key.digest_patient_id(link.patient), b""
-        if link.key:
-            digest = key.digest_hash(link.key.encode(errors="surrogatepass"))
-            query = "SELECT patient FROM links WHERE key = ? ORDER BY max_version"
-            numbers = [number for (number,) in execute(query, (digest,))]
-            if numbers and patient not in numbers:
-                self._links[row_id] = link
-                self.patients.add_pair(numbers[-1], patient, Cause.KEY, row_id)
-        interval = (link.min_version, link.max_version) if link.key else (b"", b"")
-        for other in {patient, *map(key.digest_patient_id, link.same_patients)}:
-            execute(_INSERT_LINK, (digest, patient, other, *interval))
+        for patient, other in self._link_updater.add_link(link):
+            self._links[row_id] = link
+            self.patients.add_pair(patient, other, Cause.KEY, row_id)
 
 
 def _split_values(data: bytes, size: int) -> list[bytearray]:

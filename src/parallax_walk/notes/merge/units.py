@@ -1,13 +1,24 @@
 """Gives the notes of linked record numbers one unit, and separates them when a link is undone."""
 
+from collections import defaultdict
+
 from parallax_walk.notes.digests import KEY_BYTES
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION
-from parallax_walk.notes.store.tables import IS_UNIDENTIFIED_TEXT, NoteTables, Unit
+from parallax_walk.notes.store.tables import IS_UNIDENTIFIED_TEXT, NoteTables, StoredNote, Unit
 from parallax_walk.notes.withdrawals.entries import SPLIT_KINDS, Kind, Withdrawals
 
 _SELECT_MISPLACED_NOTES = """
 SELECT note_id, coalesce(successor_id, units.unit_id) AS target_id
 FROM notes CROSS JOIN units ON digest = patient WHERE notes.unit_id = ?1 AND target_id != ?1"""
+# The notes of unit ?1 that leave the number ?2, now of unit ?3, without one of its texts.
+_SELECT_SHARED_NOTES = f"""
+SELECT text_digest, text FROM notes CROSS JOIN texts USING (note_id) WHERE unit_id = ?1
+    AND EXISTS (SELECT 1 FROM heads
+        WHERE key = CAST(notes.text_digest || ?2 AS BLOB) AND action IN {LIVE_ACTIONS})
+    AND NOT EXISTS (SELECT 1 FROM notes AS other LEFT JOIN units ON digest = other.patient
+        WHERE other.text_digest = notes.text_digest AND other.unit_id IN (?1, ?3)
+            AND coalesce(successor_id, units.unit_id, other.unit_id) = ?3)
+GROUP BY +text_digest"""
 # Of two notes with one text, one without an identifier is a copy. The older one has its split.
 _IS_COPY = """
 unit_id = ?1 AND +id_digest IS NULL AND EXISTS (
@@ -47,7 +58,12 @@ def regroup_units(withdrawals: Withdrawals, groups: list[list[bytes]]) -> int:
                 withdrawals.record_note_splits(unit.unit_id)
             if has_both_splits or unit.is_held_out != survivor.is_held_out:
                 withdrawals.record_split(unit.digest, survivor.is_held_out)
-    for unit_id in sorted({unit.survivor_id for unit in changed_units}):
+    former_units: dict[int, list[Unit]] = defaultdict(list)
+    for unit in changed_units:
+        former_units[unit.survivor_id].append(unit)
+    for unit_id, members in sorted(former_units.items()):
+        # A number that keeps its unit has not changed, but the notes of another may leave it.
+        _copy_shared_notes(tables, unit_id, {*members, tables.get_unit(unit_id)})
         for note_id, target_id in tables.execute(_SELECT_MISPLACED_NOTES, (unit_id,)).fetchall():
             if note := tables.find_note("note_id = ?", note_id):
                 tables.move_note(note, target_id)
@@ -61,6 +77,17 @@ def regroup_units(withdrawals: Withdrawals, groups: list[list[bytes]]) -> int:
             digest = tables.key.digest_hash(tables.key.decrypt_hashes(value[:KEY_BYTES]))
             withdrawals.withdraw_notes(IS_UNIDENTIFIED_TEXT, digest, value[KEY_BYTES:])
     return merged_count
+
+
+def _copy_shared_notes(tables: NoteTables, unit_id: int, former_members: set[Unit]) -> None:
+    """Give each number that is separated from a note its own copy, if its source has the text."""
+    for member in sorted(former_members, key=lambda unit: unit.unit_id):
+        values = (unit_id, member.digest, tables.get_unit(member.unit_id).survivor_id)
+        for row in tables.execute(_SELECT_SHARED_NOTES, values).fetchall():
+            copy = StoredNote(
+                0, values[2], row[0], None, member.digest, member.is_held_out, None, None
+            )
+            tables.add_note(copy, row[1])
 
 
 def retract_linked_copies(tables: NoteTables, unit_id: int) -> int:

@@ -38,12 +38,16 @@ _FORGET_NOTES = (
     SELECT text_digest, 0, is_held_out FROM notes GROUP BY text_digest HAVING count(*) = 1
     UNION ALL SELECT coalesce(id_digest, CAST(text_digest || patient AS BLOB)), 0, is_held_out
     FROM notes WHERE id_digest IS NOT NULL OR text_digest IN withheld_texts ORDER BY 1""",
+    # Under no key, a former text still decides its patient's arrival, but raises no question.
+    """INSERT OR IGNORE INTO history SELECT x'', patient, text_digest FROM history
+    WHERE patient != x'' AND key IN (SELECT id_digest FROM notes)""",
     "UPDATE OR REPLACE history SET patient = x'' WHERE key IN (SELECT id_digest FROM notes)",
     f"""INSERT OR IGNORE INTO history
     SELECT key, patient, text_digest FROM heads WHERE action IN {LIVE_ACTIONS}""",
     f"DELETE FROM heads WHERE action IN {LIVE_ACTIONS}",
     "DELETE FROM notes",
-    "DELETE FROM settings WHERE name NOT LIKE 'earlier%' AND name != 'last_version_3_unit_id'",
+    "DELETE FROM settings WHERE name NOT LIKE 'earlier%' AND name NOT IN "
+    "('last_version_3_unit_id', 'has_formatted_numbers')",
 )
 
 

@@ -7,7 +7,7 @@ import re
 from collections.abc import Iterable, Iterator, Sequence
 from typing import IO
 
-from parallax_walk.notes.contract import SourceKind
+from parallax_walk.notes.contract import Quoting, SourceKind
 from parallax_walk.notes.readers.columns import Layout, find_partition_columns, find_table_layout
 from parallax_walk.notes.readers.header import (
     MAX_HEADER_LINE_NUMBER,
@@ -15,7 +15,7 @@ from parallax_walk.notes.readers.header import (
     require_header,
     split_records,
 )
-from parallax_walk.notes.readers.options import Quoting, ReadOptions
+from parallax_walk.notes.readers.options import ReadOptions
 from parallax_walk.notes.readers.quoting import QUOTING_REMEDY, QuotingCheck
 from parallax_walk.notes.readers.rows import (
     MAX_NOTE_CHARACTERS,
@@ -38,7 +38,7 @@ _IDENTIFIER = re.compile(r"(?!\d{4}-\d\d-\d\d$)(?=\D*\d)[\w-]+")
 def read_delimited(stream: IO[bytes], file: SourceFile) -> Iterator[Row]:
     csv.field_size_limit(MAX_NOTE_CHARACTERS)
     options, source = file.options, file.sources.open_source(SourceKind.TABLE)
-    lines = read_lines(stream, options.encoding)
+    lines = read_lines(stream, options.codec)
     first_lines = _take_lines(lines, MAX_HEADER_LINE_NUMBER + (options.header_line or 0))
     if len(first_lines) < MAX_HEADER_LINE_NUMBER and set(first_lines) <= {"\n"}:
         return
@@ -58,12 +58,12 @@ def read_delimited(stream: IO[bytes], file: SourceFile) -> Iterator[Row]:
     skips_spaces = (layout.completion is None and layout.line is None) or is_padded
     lines = itertools.chain(first_lines[header.line_number :], lines)
     note_column_name, column_count = header.names[min(layout.content_indices)], len(header.names)
-    field_counts = _list_field_counts(header, header_line, layout, source)
+    field_counts = _list_field_counts(header, header_line, layout, source, options)
     row: Row | None = None
     last_line = header_line
     for position, fields, last_line in _read_records(lines, header, layout, options, skips_spaces):
         if note_column_name in fields and _is_header(position, fields, header.names):
-            field_counts = _list_field_counts(header, last_line, layout, source)
+            field_counts = _list_field_counts(header, last_line, layout, source, options)
             row = BadRow(position, "repeats the header", is_decoration=True)
         elif not any(map(str.strip, fields)):
             row = None
@@ -87,13 +87,15 @@ def read_delimited(stream: IO[bytes], file: SourceFile) -> Iterator[Row]:
         )
 
 
-def _list_field_counts(header: Header, line: str, layout: Layout, source: Source) -> range:
+def _list_field_counts(
+    header: Header, line: str, layout: Layout, source: Source, options: ReadOptions
+) -> range:
     """A separator in an unquoted note shifts the later cells, and resembles a trailing one."""
     column_count = len(header.names)
     if (
         column_count - 1 in (layout.text, layout.completion)
         or source.contract.has_trailing_separators
-        or source.options.quoting == Quoting.STANDARD
+        or options.quoting == Quoting.STANDARD
     ):
         return range(column_count, MAX_NOTE_CHARACTERS)
     _, cells = next(split_records([line], header.separator, keeps_empty_cells=True))

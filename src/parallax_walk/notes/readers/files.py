@@ -1,6 +1,7 @@
 """Finds source files and reads each with the reader for its format."""
 
 import codecs
+import dataclasses
 import gzip
 import os
 import re
@@ -12,10 +13,15 @@ from urllib.parse import unquote
 
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.changes import FILE_NAME_TYPE
+from parallax_walk.notes.contract import SourceFormat, SourceKind
 from parallax_walk.notes.readers.delimited import read_delimited
+from parallax_walk.notes.readers.file_options import (
+    add_stored_options,
+    check_quoting,
+    extract_file_options,
+)
 from parallax_walk.notes.readers.json_document import read_json_document
 from parallax_walk.notes.readers.json_lines import JsonRow, read_json_lines
-from parallax_walk.notes.readers.options import SourceFormat
 from parallax_walk.notes.readers.rows import SourceFileError
 from parallax_walk.notes.readers.sources import RunSources, SourceFile
 from parallax_walk.notes.readers.text_file import read_text_file
@@ -103,25 +109,35 @@ def open_source_file(path: Path) -> IO[bytes]:
 
 def read_source(path: Path, file: IO[bytes], sources: RunSources) -> Iterator[JsonRow]:
     """Read `file`, which was opened from `path`."""
-    name, options = path.name.lower(), sources.options
-    suffix = Path(name.removesuffix(".gz")).suffix
+    name, contracts = path.name.lower(), sources.list_candidates()
+    # Another suffix may be a date or an identifier.
+    if (suffix := Path(name.removesuffix(".gz")).suffix) not in SUFFIX_FORMATS:
+        suffix = "other"
+    options = add_stored_options(sources.options, suffix, contracts)
     source_format = options.source_format or SUFFIX_FORMATS.get(suffix)
     if source_format is None:
         raise SourceFileError(
             f"the suffix is not one of {', '.join(SUFFIX_FORMATS)}; name the format with --format"
         )
+    for contract in contracts if source_format == SourceFormat.CSV else ():
+        if contract.kind == SourceKind.TABLE:
+            check_quoting(options, suffix, contract)
+    # For a .txt file, --format text only answers whether this one is a table.
+    stored_format = None if source_format == SUFFIX_FORMATS.get(suffix) else source_format
+    file_options = extract_file_options(dataclasses.replace(options, source_format=stored_format))
+    sources.current_file = (suffix, file_options)
     matches = filter(None, map(_PARTITION.fullmatch, path.parent.parts))
     partitions = {unquote(match[1]): unquote(match[2]) for match in matches}
     stream = cast(IO[bytes], gzip.GzipFile(fileobj=file)) if name.endswith(".gz") else file
     try:
         if source_format != SourceFormat.PARQUET:
-            check_encoding(stream, options.encoding)
+            check_encoding(stream, options.codec)
         yield from get_reader(source_format)(stream, SourceFile(sources, options, partitions))
     # The messages of these exceptions can quote the file, so they are replaced.
     except (gzip.BadGzipFile, EOFError, zlib.error):
         raise SourceFileError("the gzip data is truncated or corrupt") from None
     except UnicodeError:
-        raise SourceFileError(f"not valid {options.encoding}; check --encoding") from None
+        raise SourceFileError(f"not valid {options.codec}; check --encoding") from None
 
 
 def check_encoding(stream: IO[bytes], encoding: str) -> None:
@@ -135,7 +151,7 @@ def check_encoding(stream: IO[bytes], encoding: str) -> None:
         is_utf8 = False
     if is_utf8:
         raise SourceFileError(
-            f"the file is UTF-8, not {encoding}; import it in a separate run without --encoding"
+            f"the file is UTF-8, not {encoding}; import it in a separate run with --encoding utf-8"
         )
     stream.seek(0)
 

@@ -24,7 +24,7 @@ _ITEM_END = re.compile(r"\s*(?:,|(?=\]))")
 
 
 def read_json_document(stream: IO[bytes], file: SourceFile) -> Iterator[JsonRow]:
-    text_stream = decode_stream(stream, file.options.encoding)
+    text_stream = decode_stream(stream, file.options.codec)
     buffer = text_stream.read(CHUNK_CHARACTERS)
     parser = RecordParser(file)
     if start := _ARRAY_START.match(buffer):

@@ -45,7 +45,7 @@ JsonRow = Row | FhirRow | OmittedStatus
 
 def read_json_lines(stream: IO[bytes], file: SourceFile) -> Iterator[JsonRow]:
     parser = RecordParser(file)
-    for line_number, line in enumerate(read_lines(stream, file.options.encoding), 1):
+    for line_number, line in enumerate(read_lines(stream, file.options.codec), 1):
         if not line or line.isspace():
             continue
         position, record = f"line {line_number}", decode_line(line)

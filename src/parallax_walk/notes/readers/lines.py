@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from parallax_walk.notes.identifiers import normalize_identifier
+from parallax_walk.notes.readers.cleaning import normalize_line_endings
 from parallax_walk.notes.readers.rows import MAX_NOTE_CHARACTERS, NO_INTERVAL, BadRow, SourceNote
 
 _REMEDY = (
@@ -63,8 +64,18 @@ class LineTable:
                         yield line.file, BadRow(line.row.position, reason, is_uncertain=True)
                 else:
                     _, file, row = lines[0]
-                    row.note = "\n".join({n: str(other.note) for n, _, other in lines}.values())
+                    texts = list({number: str(other.note) for number, _, other in lines}.values())
+                    row.note, row.line_ends = "\n".join(texts), _count_line_ends(texts)
                     yield file, row
+
+
+def _count_line_ends(texts: list[str]) -> tuple[int, ...]:
+    """Count the lines up to the end of each text, without the blank ones that start the note."""
+    texts = list(map(normalize_line_endings, texts))
+    note = "\n".join(texts)
+    blank_count = note.count("\n", 0, len(note) - len(note.lstrip()))
+    counts = itertools.accumulate(text.count("\n") + 1 for text in texts)
+    return tuple(max(0, count - blank_count) for count in counts)
 
 
 def _find_defect(lines: list[Line], first_number: int) -> str | None:

@@ -1,25 +1,15 @@
 """The options of one run."""
 
+import codecs
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import StrEnum
 
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.notes.contract import Order
+from parallax_walk.notes.contract import Order, Quoting, SourceFormat
 
-
-class SourceFormat(StrEnum):
-    JSONL = "jsonl"
-    JSON = "json"
-    CSV = "csv"
-    PARQUET = "parquet"
-    TEXT = "text"
-
-
-class Quoting(StrEnum):
-    STANDARD = "standard"
-    NONE = "none"
+_DEFAULT_ENCODING = "utf-8-sig"
 
 
 class BinaryIds(StrEnum):
@@ -61,18 +51,24 @@ class ReadOptions:
     patient_system: str | None = None
     server_aliases: Sequence[str] = ()
     allowed_security_labels: Sequence[str] = ()
-
-    # These apply to this run only.
+    allows_markup: bool = False
     source_format: SourceFormat | None = None
     separator: str | None = None
     quoting: Quoting | None = None
     header_line: int | None = None
-    encoding: str = "utf-8-sig"
+    encoding: str | None = None
+
+    # These apply to this run only.
     skips_bad_rows: bool = False
-    allows_markup: bool = False
     sequence_length: int = TrainingSettings().sequence_length
     # The rows name notes to remove, so their statuses and versions have no meaning.
     is_removal: bool = False
+
+    @property
+    def codec(self) -> str:
+        """The text encoding. UTF-8 may have a byte-order mark."""
+        is_default = self.encoding is None or codecs.lookup(self.encoding).name == "utf-8"
+        return _DEFAULT_ENCODING if is_default else str(self.encoding)
 
     def __post_init__(self) -> None:
         if self.separator is not None and (len(self.separator) != 1 or self.separator in '" \r\n'):
@@ -81,7 +77,7 @@ class ReadOptions:
                 f"got {self.separator!r}"
             )
         try:
-            "text".encode(self.encoding)
+            "text".encode(self.codec)
         except LookupError:
             raise ConfigurationError(f"--encoding {self.encoding!r} is unknown") from None
         for alias in self.server_aliases:

@@ -56,6 +56,7 @@ class SourceNote(msgspec.Struct, gc=False):
     earlier_note: Note | None = None
     note_without_input: Note | None = None
     is_unterminated: bool = False
+    line_ends: tuple[int, ...] = ()
 
     @property
     def is_deletion(self) -> bool:

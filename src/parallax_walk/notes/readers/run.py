@@ -62,6 +62,7 @@ class SourceReader:
         self._sources = RunSources({}, options)
         self._window_characters = options.sequence_length * CHARACTERS_PER_TOKEN
         self._long_note_characters = self._decoration_count = self._record_count = 0
+        self._sources_with_rows: set[str] = set()
         self._first_cause: tuple[str, str] | None = None
         # The file and position of the first row of each source that lacks a role's value.
         self._missing_values: dict[tuple[str, str], tuple[str, str]] = {}
@@ -74,8 +75,12 @@ class SourceReader:
         """The contracts of the run's sources, which are complete after the last record."""
         return self._sources.contracts
 
+    def list_exported_sources(self) -> set[str]:
+        """Beside another source's rows, a file without any may be a log of that export."""
+        return self._sources_with_rows or set(self.contracts)
+
     def count_unread_rows(self) -> int:
-        """Count the bad rows so far that may stand for a note, unlike a total or a header."""
+        """Count the bad rows so far that may stand for a note, unlike a total or a draft."""
         return self.report.bad_row_count - self._decoration_count
 
     def read_records(
@@ -91,6 +96,7 @@ class SourceReader:
             for file, row in self._read_rows(LineTable(connection), FhirStage(connection)):
                 if isinstance(row, Link):
                     row.file = file
+                    self._sources_with_rows.add(row.source)
                     report.patient_link_count += len(row.same_patients)
                     self._record_count += self._allows_empty or bool(row.same_patients)
                     yield row
@@ -199,14 +205,16 @@ class SourceReader:
     def _convert_row(self, file: str, row: SourceNote | BadRow) -> Change | None:
         if isinstance(row, BadRow):
             return self._convert_bad_row(file, row)
+        self._sources_with_rows.add(row.source)
         if row.action is None:
             self.report.draft_count += 1
             return self._create_change(file, row, Action.DRAFT, b"") if row.note_id else None
         options, is_deletion = self._options, row.is_deletion
-        text = clean_note(row, options.allows_markup or is_deletion)
+        contract = self._sources.contracts[row.source]
+        text = clean_note(row, contract.allows_markup or is_deletion)
         # A deletion or a removal must find an example that was stored without this check.
         if not (isinstance(row.note, str) or is_deletion or options.is_removal):
-            text = find_example_problem(row, options.allows_markup) or text
+            text = find_example_problem(row, contract.allows_markup) or text
         if isinstance(text, BadRow):
             if not (is_deletion and row.note_id):
                 problem = self._check_values(file, row) if is_deletion else None
@@ -218,7 +226,7 @@ class SourceReader:
         if is_deletion:
             self.report.retraction_count += 1
         else:
-            self._sources.contracts[row.source].is_draft = False
+            contract.is_draft = False
             self._count_note(file, row)
         return self._create_change(file, row, row.action, text)
 
@@ -239,8 +247,12 @@ class SourceReader:
             report.note_count += 1
             self._record_count += 1
             return self._create_change(file, note, Action.UNREADABLE, b"")
+        if note:
+            self._sources_with_rows.add(note.source)
         report.bad_row_count += 1
-        self._decoration_count += row.is_decoration
+        self._decoration_count += row.is_decoration or bool(
+            note and note.action is None and not row.is_uncertain
+        )
         report.uncertain_row_count += row.is_uncertain
         is_fatal = row.is_uncertain and not options.skips_bad_rows
         remedy = "; --skip-bad-rows leaves such rows out" if is_fatal else ""
@@ -262,7 +274,7 @@ class SourceReader:
             change.earlier_text = encode_note(row.earlier_note)
         if text and row.note_without_input:
             change.text_without_input = encode_note(row.note_without_input)
-        change.is_unterminated = row.is_unterminated
+        change.is_unterminated, change.line_ends = row.is_unterminated, row.line_ends
         return change
 
     def _count_note(self, file: str, row: SourceNote) -> None:
@@ -277,7 +289,7 @@ class SourceReader:
             self._long_note_characters += len(text)
         if self._options.is_removal:
             return
-        for description in list_residues(text, self._options.allows_markup):
+        for description in list_residues(text, self.contracts[row.source].allows_markup):
             report.residue_counts[description] = report.residue_counts.get(description, 0) + 1
             self._first_residues.setdefault(description, (file, row.position))
 

@@ -1,5 +1,6 @@
 """Selects the contract of each source of a run, and applies the run's options to it."""
 
+import contextlib
 import copy
 from collections.abc import Mapping
 from typing import Any, NamedTuple
@@ -7,12 +8,14 @@ from typing import Any, NamedTuple
 from parallax_walk.notes.contract import (
     ZONE_PROPERTY,
     Contract,
+    FileOptions,
     Order,
     SourceKind,
     Status,
     Zones,
     fold_name,
 )
+from parallax_walk.notes.number_formats import PLAIN, is_punctuated_number, split_format
 from parallax_walk.notes.readers.options import ReadOptions
 from parallax_walk.notes.readers.rows import SourceFileError
 from parallax_walk.notes.readers.versions import has_time_zone
@@ -22,6 +25,7 @@ ROLES = (*CONTENT_ROLES, "input", "patient", "note_id", "line", "status", "versi
 OTHER_SOURCE_REMEDY = "If this is another system's export, import it with --source NAME"
 _MAX_DATE_LENGTH = 10
 _FLAGS = (
+    "allows_markup",
     "has_trailing_separators",
     "allows_omitted_status",
     "ignores_leading_zeros",
@@ -46,8 +50,11 @@ class Source:
             self.contract.properties = {
                 name: value for name, value in contract.properties.items() if "binary" in name
             }
-        if contract.kind != SourceKind.TEXT:
-            self._apply_options()
+        if options.replaces_answers:
+            self.contract.number_formats = {}
+        # The roles whose identifiers are known to be plain.
+        self._plain_roles: set[str] = set()
+        self._apply_options()
         if self.contract.version_scale != contract.version_scale:
             for name in ("version", "version digits"):
                 self.contract.properties.pop(name, None)
@@ -55,6 +62,23 @@ class Source:
     def match_property(self, name: str, value: str) -> bool:
         """Return whether the source's property `name` is `value`, which its first row decides."""
         return self.contract.properties.setdefault(name, value) == value or self.options.is_removal
+
+    def match_number_format(self, role: str, identifier: str) -> bool:
+        """Return whether the source's identifiers of `role` may have the format of this one."""
+        if (role in self._plain_roles and identifier.isalnum()) or self.options.is_removal:
+            return True
+        wrapper, separator, plain = split_format(identifier)
+        if role == "patient" and is_punctuated_number(plain):
+            separator = "punctuation"
+        for name, value in ((f"{role} wrapper", wrapper), (f"{role} separator", separator)):
+            formats = self.contract.number_formats.get(name, set())
+            if value and value not in formats:
+                if formats and not self.options.replaces_answers:
+                    return False
+                self.contract.number_formats[name] = {*formats, value}
+        if wrapper == separator == PLAIN:
+            self._plain_roles.add(role)
+        return True
 
     def record_zone(self, time: str) -> None:
         if len(time) <= _MAX_DATE_LENGTH:
@@ -70,7 +94,7 @@ class Source:
             setattr(contract, flag, getattr(contract, flag) or getattr(options, flag))
         if contract.kind == SourceKind.TABLE:
             self._apply_table_options()
-        else:
+        elif contract.kind == SourceKind.FHIR:
             self._apply_fhir_options()
 
     def _apply_table_options(self) -> None:
@@ -138,6 +162,16 @@ class RunSources:
         self._stored, self.options = contracts, options
         self.contracts: dict[str, Contract] = {}
         self.opened: dict[SourceKind, Source] = {}
+        # The suffix and the options of the file that is being read, which its source remembers.
+        self.current_file = ("", FileOptions())
+
+    def list_candidates(self) -> list[Contract]:
+        """Return the stored contract that a file of each kind would get."""
+        contracts = []
+        for kind in SourceKind:
+            with contextlib.suppress(SourceFileError):
+                contracts.append(self._select_contract(kind))
+        return contracts
 
     def open_source(self, kind: SourceKind) -> Source:
         if kind not in self.opened:
@@ -154,6 +188,7 @@ class RunSources:
                 )
             self.opened[kind] = Source(contract, self.options)
             self.contracts[contract.name] = self.opened[kind].contract
+        self.opened[kind].contract.file_options.update([self.current_file])
         return self.opened[kind]
 
     def list_ignored_roles(self, contract: Contract) -> set[str]:

@@ -30,7 +30,7 @@ _JSON_START = re.compile(r'\s*\[?\s*\{\s*"[^"\n]*"\s*:')
 
 def read_text_file(stream: IO[bytes], file: SourceFile) -> Iterator[Row]:
     options = file.options
-    text = decode_stream(stream, options.encoding).read(MAX_NOTE_CHARACTERS + 1)
+    text = decode_stream(stream, options.codec).read(MAX_NOTE_CHARACTERS + 1)
     if options.source_format is None:
         start = text[:_INSPECTED_CHARACTERS].removeprefix("\ufeff")
         lines = start.splitlines(keepends=True)[:MAX_HEADER_LINE_NUMBER]

@@ -25,7 +25,7 @@ from parallax_walk.notes.readers.rows import (
     SourceNote,
     is_missing,
 )
-from parallax_walk.notes.readers.sources import Source
+from parallax_walk.notes.readers.sources import Source, format_option
 from parallax_walk.notes.readers.versions import COMPACT_TIME, HourFormatError, parse_version
 
 # The codes of FHIR.
@@ -38,6 +38,12 @@ _TRUE_LABELS = ("none", "true", "t", "yes", "y", "1", "1.0")
 _LINE_NUMBER = re.compile(r"(\d{1,18})(?:\.0+)?")
 # A spreadsheet shows a long number as 1.23457E+11 or 1E+11, and saves what it shows.
 _ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+[Ee]|E)\+\d+")
+_NUMBER_FORMAT_REASON = (
+    "the identifier in the {} has another number format than this source's others, as with "
+    "thousands separators or a spreadsheet's formula, and would not match them; export it as "
+    "before. If the format has changed for good, or the source has several, pass --replace-answers "
+    "once with a full export"
+)
 
 
 def read_values(
@@ -70,10 +76,12 @@ def _read_cells(
         # Its identifier suffices to delete a note.
         if not (row.is_deletion and row.note_id):
             return BadRow(position, str(error), isinstance(error, UnknownFieldError), row)
-    for value in (row.patient_id, row.note_id):
+    for role, value in (("patient", row.patient_id), ("note_id", row.note_id)):
         if value and "+" in value and _ROUNDED_NUMBER.fullmatch(value):
             reason = "an identifier is rounded; check --patient-column and --note-id-column"
             return BadRow(position, reason, is_uncertain=True)
+        if value and not source.match_number_format(role, value):
+            raise SourceFileError(_NUMBER_FORMAT_REASON.format(format_option(role)), position)
     if layout.version is not None and not source.options.is_removal:
         try:
             row.interval = _read_interval(position, values[layout.version], source)

@@ -57,9 +57,13 @@ MERGE_SCHEMA = (
 )
 # Release 0.6.0 has the same format version, and ignores these tables.
 OPTIONAL_SCHEMA = (
-    # The versions of a note that were in the future when imported, and its outdated retractions.
+    # A note's outdated retractions, and its versions that were in the future when imported.
+    # For the key of a link, the links that it has dropped without a version.
     """CREATE TABLE IF NOT EXISTS marks (
         key BLOB, value BLOB, PRIMARY KEY (key, value)) WITHOUT ROWID""",
+    # The `line_ends` of each text that was joined from several rows.
+    """CREATE TABLE IF NOT EXISTS line_ends (
+        key BLOB, text_digest BLOB, ends BLOB, PRIMARY KEY (key, text_digest)) WITHOUT ROWID""",
     # The notes that a refused run may retract. They are withheld.
     "CREATE TABLE IF NOT EXISTS disputed_notes (note_id INTEGER PRIMARY KEY, key BLOB NOT NULL)",
 )

@@ -52,6 +52,10 @@ class Source(msgspec.Struct):
     policy: Policy = msgspec.field(default_factory=Policy)
 
     @property
+    def has_lines(self) -> bool:
+        return bool(self.contract and self.contract.has_role("line"))
+
+    @property
     def key_prefix(self) -> str:
         return self.contract.key_prefix if self.contract else ""
 

@@ -147,6 +147,7 @@ class FhirStage:
                 # An earlier run may have seen a number for that id, about which the merge asks.
                 link_record = create_link(unnumbered.id, known_number)
                 link_record.min_version, link_record.max_version = NO_INTERVAL
+                link_record.is_complete = False
                 yield link_record
         if number is None:
             return

@@ -1,0 +1,93 @@
+"""A removed patient does not return under another spelling, or with new identifiers."""
+
+import pytest
+
+from tests.notes.note_files import read_all_notes, run_remove
+from tests.notes.note_rows import NO_HELD_OUT, OTHER, SAME, VOID, prepare_rows, store_rows
+
+SPELLINGS = [
+    *("1,234,567", "1.234.567", "1 234 567", "1\u202f234\u202f567", "1'234'567"),
+    *("12,34,567", "1,234,567.00", '="1234567"', '="001234567"', "'1234567"),
+]
+TEXTS = [f"summary {index}" for index in range(4)]
+
+
+@pytest.mark.parametrize("spelling", SPELLINGS)
+@pytest.mark.parametrize("step", [1, -1])
+def test_source_keeps_its_number_format(tmp_path, spelling, step):
+    first, second = ("1234567", spelling)[::step]
+    store_rows(tmp_path, (first, first, "a"))
+    for row in ((second, first, "a"), (first, second, "", VOID)):
+        assert "number format" in prepare_rows(tmp_path, row)["error"]
+    store_rows(tmp_path, (first, first, "", VOID))
+
+
+def test_punctuation_in_a_record_number_is_a_new_format(tmp_path):
+    store_rows(tmp_path, (1234567, 1, "a"))
+    assert "number format" in prepare_rows(tmp_path, ("123-45-67", 2, "b"))["error"]
+
+
+def test_one_format_covers_short_and_long_numbers(tmp_path):
+    for number in ("7", "1,234", "999", "1,234,567"):
+        store_rows(tmp_path, (number, number, number))
+
+
+@pytest.mark.parametrize("spelling", ["1,234,567", "1.234.567", '="1234567"'])
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize("option", ["--source=lab", "--replace-answers"])
+@pytest.mark.parametrize(("answer", "expected"), [(SAME, []), (OTHER, ["new"])])
+def test_removed_number_in_another_format_asks(tmp_path, spelling, step, option, answer, expected):
+    first, second = ("1234567", spelling)[::step]
+    store_rows(tmp_path, (first, 1, "a"))
+    run_remove(tmp_path, f"--patient={first}")
+    assert "format" in prepare_rows(tmp_path, (second, 2, "new"), options=[option])["error"]
+    store_rows(tmp_path, (second, 2, "new"), options=[option, *answer])
+    assert read_all_notes(tmp_path) == expected
+
+
+def test_removal_in_another_format_withholds_the_patient(tmp_path):
+    store_rows(tmp_path, ("1,234,567", 1, "a"))
+    assert run_remove(tmp_path, "--patient=1234567")["suspended_note_count"] == 1
+    assert run_remove(tmp_path, "--patient=1234567", *SAME)["removed_count"] == 1
+
+
+def build_rows(number, texts=TEXTS):
+    return [(number, f"{number}-{text}", text) for text in texts]
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+@pytest.mark.parametrize(
+    ("removed_texts", "returning_texts", "other_texts"),
+    [(TEXTS, TEXTS, "xyz"), (TEXTS, TEXTS[:1], ""), (TEXTS[:1], TEXTS[:1], "xyz")],
+)
+def test_texts_of_a_removed_patient_with_new_identifiers_ask(
+    tmp_path, is_stored, removed_texts, returning_texts, other_texts
+):
+    store_rows(tmp_path, (9, "9-a", "other"), *build_rows(1, removed_texts) * is_stored)
+    run_remove(tmp_path, "--patient=1")
+    store_rows(tmp_path, *build_rows(1, removed_texts), *build_rows(2, other_texts))
+    rows = build_rows(2, returning_texts)
+    assert "--same-text" in prepare_rows(tmp_path, *rows)["error"]
+    store_rows(tmp_path, *rows, options=["--same-text=same-patient", "--allow-erasing=3"])
+    assert read_all_notes(tmp_path) == ["other"]
+
+
+def test_site_list_recognizes_the_texts_in_an_unrelated_directory(tmp_path):
+    store_rows(tmp_path, *build_rows(1))
+    run_remove(tmp_path, "--patient=1")
+    report = prepare_rows(tmp_path, *build_rows(2), options=["--no-previous"], output="new")
+    assert "--same-text" in report["error"]
+
+
+def test_templates_of_a_removed_patient_ask_nothing(tmp_path):
+    store_rows(tmp_path, *build_rows(1), *build_rows(2, "xyz"), *build_rows(3, TEXTS[1:2]))
+    assert run_remove(tmp_path, "--patient=1")["error"] is None
+    store_rows(tmp_path, *build_rows(2, TEXTS[:1]), *build_rows(4, TEXTS[1:2]))
+
+
+@pytest.mark.parametrize(("answer", "expected"), [(SAME, []), (OTHER, TEXTS)])
+def test_removal_asks_about_a_number_that_already_has_the_texts(tmp_path, answer, expected):
+    store_rows(tmp_path, *build_rows(1), *build_rows(2), options=NO_HELD_OUT)
+    assert run_remove(tmp_path, "--patient=1")["unanswered"] and read_all_notes(tmp_path) == []
+    assert run_remove(tmp_path, "--patient=1", *answer)["error"] is None
+    assert read_all_notes(tmp_path) == expected

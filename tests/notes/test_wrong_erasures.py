@@ -1,0 +1,152 @@
+"""No run erases the notes of another patient or source, or the rest of a note, unasked."""
+
+import pytest
+
+from tests.notes.note_files import (
+    encode_json_lines,
+    encode_rows,
+    list_units,
+    read_all_notes,
+    read_splits,
+    run_remove,
+    run_unanswered,
+)
+from tests.notes.note_rows import (
+    NO_HELD_OUT,
+    OTHER,
+    SAME,
+    TWO_PATIENTS,
+    link_numbers,
+    prepare_resources,
+    prepare_rows,
+    store_rows,
+)
+from tests.notes.test_retractions import build_version
+
+LONG_TEXT = "The wound is healing well. " * 2000 + "End."
+
+
+def build_patient(number, other=None, day=None):
+    links = [{"type": "replaced-by", "other": {"reference": f"Patient/{other}"}}] * bool(other)
+    meta = {"lastUpdated": f"2025-01-0{day}"} if day else {}
+    return {"resourceType": "Patient", "id": str(number), "link": links, "meta": meta}
+
+
+@pytest.mark.parametrize(
+    ("days", "unlinked_numbers", "unit_count"),
+    [
+        ((None, None), (1, 2), 2),
+        ((None, 2), (1, 2), 2),
+        ((1, 1), (1, 2), 2),
+        ((1, None), (1, 2), 1),
+        ((None, None), (1,), 1),
+        ((1, 2), (1,), 1),
+    ],
+)
+def test_removal_after_an_undone_merge_asks(tmp_path, days, unlinked_numbers, unit_count):
+    store_rows(tmp_path, *TWO_PATIENTS, options=NO_HELD_OUT)
+    prepare_resources(tmp_path, build_patient(1, 2, days[0]), build_patient(2, 1, days[0]))
+    patients = [build_patient(number, None, days[1]) for number in unlinked_numbers]
+    assert prepare_resources(tmp_path, *patients)["error"] is None
+    assert len(list_units(tmp_path)) == unit_count
+    assert run_remove(tmp_path, "--patient=1")["unanswered"] and read_all_notes(tmp_path) == []
+    assert run_remove(tmp_path, "--patient=1", *OTHER)["error"] is None
+    assert read_all_notes(tmp_path) == ["c", "d"]
+
+
+@pytest.mark.parametrize(("answer", "unit_count"), [(SAME, 1), (OTHER, 2)])
+def test_dropped_link_returns_only_with_an_answer(tmp_path, answer, unit_count):
+    store_rows(tmp_path, *TWO_PATIENTS, options=NO_HELD_OUT)
+    for other in (2, 2, None):
+        assert prepare_resources(tmp_path, build_patient(1, other))["error"] is None
+    assert "--moved-notes" in prepare_resources(tmp_path, build_patient(1, 2))["error"]
+    for options in (answer, []):
+        assert prepare_resources(tmp_path, build_patient(1, 2), options=options)["error"] is None
+    assert len(list_units(tmp_path)) == unit_count
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [("log.ndjson", b'{"event": "done"}\n'), ("manifest.json", b'{"data": []}'), ("log.csv", b"")],
+)
+def test_log_beside_a_snapshot_is_no_export_of_another_source(tmp_path, name, content):
+    run_unanswered(tmp_path, "a.csv", b"mrn,note_id,text\n2,7,table\n")
+    (tmp_path / "bulk").mkdir()
+    (tmp_path / "bulk" / name).write_bytes(content)
+    (tmp_path / "bulk/a.ndjson").write_bytes(encode_json_lines([build_version("fhir", 1)]))
+    assert (
+        run_unanswered(tmp_path, "bulk", None, "--snapshot", "--allow-erasing=1")["error"] is None
+    )
+    assert read_all_notes(tmp_path) == ["fhir", "table"]
+
+
+def test_question_about_a_snapshot_names_the_source(tmp_path):
+    store_rows(tmp_path, *TWO_PATIENTS, options=["--source=ward"])
+    report = prepare_rows(tmp_path, TWO_PATIENTS[0], options=["--source=ward", "--snapshot"])
+    assert "lacks 3 of source 'ward'" in report["error"]
+
+
+@pytest.mark.parametrize("note_ids", [("", ""), (5, ""), ("", 5)])
+@pytest.mark.parametrize("fraction", [0, 0.5])
+def test_undone_link_gives_each_patient_their_copy_of_a_text(tmp_path, note_ids, fraction):
+    pairs = [(number, number + 1) for number in range(1, 9, 2)]
+    for pair in pairs:
+        for number, note_id in zip(pair, note_ids, strict=True):
+            row = (number, note_id and number, f"template {pair}")
+            store_rows(tmp_path, row, options=[f"--held-out-fraction={fraction}"])
+    counts = store_rows(tmp_path, (99, 99, "other"))
+    for pair in pairs:
+        link_numbers(tmp_path, *pair)
+        report = link_numbers(tmp_path, *pair, "--different")
+    for name in ("training_note_count", "held_out_note_count", "withheld_note_count"):
+        assert report[name] == counts[name]
+    run_remove(tmp_path, "--patient=1")
+    assert read_all_notes(tmp_path).count("template (1, 2)") == 1
+
+
+def test_undone_link_restores_no_removed_text(tmp_path):
+    store_rows(tmp_path, (1, "", "a"), (2, "", "a"), (2, "", "b"), options=NO_HELD_OUT)
+    link_numbers(tmp_path, 1, 2)
+    (tmp_path / "removal.csv").write_text("mrn,text\n2,a\n")
+    run_remove(tmp_path, "--notes", tmp_path / "removal.csv", "--source=mrn")
+    link_numbers(tmp_path, 1, 2, "--different")
+    assert read_all_notes(tmp_path) == ["b"]
+
+
+def test_snapshot_keeps_a_note_that_another_source_has_without_an_identifier(tmp_path):
+    snapshot = ["--snapshot", "--allow-erasing=1"]
+    store_rows(tmp_path, (1, "", "a"))
+    splits = read_splits(tmp_path)
+    for row in ((1, 1, "a"), (2, 2, "b")):
+        store_rows(tmp_path, row, options=snapshot)
+    assert read_splits(tmp_path).items() > splits.items()
+    store_rows(tmp_path, (2, "", "c"), options=snapshot)
+    assert read_all_notes(tmp_path) == ["b", "c"]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *(LONG_TEXT[:size] for size in (255, 1000, 32_767)),
+        LONG_TEXT[:997] + "...",
+        ("Corrected. " + LONG_TEXT)[:32_767],
+    ],
+    ids=["255", "1000", "32767", "ellipsis", "amended"],
+)
+def test_single_cut_text_asks(tmp_path, text):
+    store_rows(tmp_path, (1, 1, LONG_TEXT, "final", 1))
+    error = prepare_rows(tmp_path, (1, 1, text, "final", 2))["error"]
+    assert "line 2" in error and error.endswith("--allow-erasing 1")
+    store_rows(tmp_path, (1, 1, text, "final", 2), options=["--allow-erasing=1"])
+
+
+def test_deleted_last_sentence_asks_nothing(tmp_path):
+    for text in (LONG_TEXT, LONG_TEXT.removesuffix(" End.")):
+        store_rows(tmp_path, (1, 1, text))
+
+
+@pytest.mark.parametrize("first_text", ["a", "a\nb"])
+def test_export_of_only_the_first_row_of_one_note_asks(tmp_path, first_text):
+    rows = [("mrn", "note_id", "line", "text"), (1, 1, 1, first_text), (1, 1, 2, "c")]
+    run_unanswered(tmp_path, "a.csv", encode_rows(*rows))
+    assert "--allow-erasing" in run_unanswered(tmp_path, "a.csv", encode_rows(*rows[:2]))["error"]
