@@ -23,6 +23,10 @@ COMMAND_LOCK_TIMEOUT_S, LOCK_INTERVAL_S = 3600.0, 0.01
 
 def create_database_file(directory: Path) -> None:
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    # Only the owner can change the mode of an existing directory.
+    with contextlib.suppress(PermissionError):
+        if directory.stat().st_mode & 0o077:
+            directory.chmod(0o700)
     # SQLite gives its journals the mode of the database file.
     if not (directory / DATABASE_NAME).exists():
         (directory / DATABASE_NAME).touch(mode=0o600)
@@ -54,6 +58,8 @@ class StoreWriter(NotesDatabase):
             # The first import has no reader, and without a write-ahead log writes each page once.
             if self.read_format_version() > 0:
                 self.execute("PRAGMA journal_mode = WAL").fetchall()
+                # After a change of the mode, a checkpoint fails until a read has opened the log.
+                self.read_format_version()
             query = "PRAGMA wal_checkpoint(PASSIVE)"
             [(is_busy, frame_count, applied_count)] = self.execute(query)
             with self._connection:
