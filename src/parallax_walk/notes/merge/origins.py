@@ -4,6 +4,7 @@ import secrets
 
 from parallax_walk.notes.digests import DIGEST_BYTES
 from parallax_walk.notes.merge.components import Components
+from parallax_walk.notes.merge.evidence import MAX_SMALL_NOTE_COUNT
 from parallax_walk.notes.store.arrivals import POSITION, UNITS_WITH_ORIGINS
 from parallax_walk.notes.withdrawals.entries import Kind, Withdrawals
 
@@ -18,7 +19,7 @@ _MAX_HOLDER_COUNT = 5
 # notes. It reads all texts, so that the order and batching of the imports do not matter.
 _SELECT_NUMBERS_WITH_SHARED_TEXTS = f"""
 WITH holders AS (
-    SELECT text_digest, patient FROM heads WHERE patient != x'' AND text_digest != x''
+    SELECT text_digest, patient FROM heads WHERE patient != x'' AND text_digest NOT IN (x'', ?)
     UNION ALL SELECT text_digest, patient FROM history WHERE patient != x'' AND text_digest != x''),
 shared AS (SELECT DISTINCT text_digest, patient, coalesce(successor_id, unit_id) AS survivor_id
     FROM holders CROSS JOIN units ON digest = patient WHERE text_digest IN (
@@ -30,8 +31,11 @@ matches AS (SELECT text_digest, first.patient, second.patient AS other,
     WHERE first.survivor_id < second.survivor_id)
 SELECT DISTINCT patient, other FROM matches WHERE (survivor_id, other_id) IN (
     SELECT survivor_id, other_id FROM matches GROUP BY 1, 2 HAVING count(DISTINCT text_digest) > 1
-        OR (SELECT count(*) FROM notes WHERE unit_id = survivor_id) <= 2
-        OR (SELECT count(*) FROM notes WHERE unit_id = other_id) <= 2)"""
+        OR (SELECT count(*) FROM notes WHERE unit_id = survivor_id) <= {MAX_SMALL_NOTE_COUNT}
+        OR (SELECT count(*) FROM notes WHERE unit_id = other_id) <= {MAX_SMALL_NOTE_COUNT})"""
+# The members see each import id. Other rows of `units` would show them retractions and removals.
+_ANY_NEW_PATIENT = """SELECT 1 FROM units WHERE unit_id > ? AND is_patient
+AND EXISTS (SELECT 1 FROM notes WHERE notes.unit_id = coalesce(successor_id, units.unit_id))"""
 _MARK_OLD_UNITS = (
     # A patient with a text that is also stored without a patient.
     """REPLACE INTO origins SELECT unit_id, 0 FROM notes WHERE patient != x'' AND text_digest IN (
@@ -59,11 +63,12 @@ def record_arrivals(withdrawals: Withdrawals) -> None:
     query = f"SELECT {POSITION}, unit_id FROM {UNITS_WITH_ORIGINS} WHERE digest = ?"
     pairs = execute(_SELECT_RELATED_NUMBERS).fetchall()
     if last_unit_id:
-        pairs += execute(_SELECT_NUMBERS_WITH_SHARED_TEXTS)
+        pairs += execute(_SELECT_NUMBERS_WITH_SHARED_TEXTS, (withdrawals.tables.key.empty_text,))
     for numbers in Components(pairs).list_members().values():
         units = sorted(row for number in numbers for row in execute(query, (number,)))
         for position, unit_id in units:
             if position > units[0][0]:
                 execute("REPLACE INTO origins VALUES (?, ?)", (unit_id, units[0][0]))
-    if (unit_id := read_integer("SELECT max(unit_id) FROM units")) > last_unit_id:
+    unit_id = read_integer("SELECT max(unit_id) FROM units")
+    if unit_id and (not last_unit_id or read_integer(_ANY_NEW_PATIENT, last_unit_id)):
         execute("INSERT INTO imports VALUES (?, ?)", (1 + secrets.randbits(62), unit_id))

@@ -13,8 +13,8 @@ from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.notes.store.database import NotesDatabase
 
 ARRIVAL_SCHEMA = (
-    # One row for each command that has added units. The id is random, so a restored store never
-    # gets the id of an import that it has lost. A negative id stands for all earlier releases.
+    # One row for each command that has added patients. The id is random, so a restored store
+    # never gets the id of an import that it has lost. A negative id stands for earlier releases.
     """CREATE TABLE IF NOT EXISTS imports (
         import_id INTEGER NOT NULL UNIQUE, last_unit_id INTEGER NOT NULL)""",
     """CREATE TABLE IF NOT EXISTS origins (
