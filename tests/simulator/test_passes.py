@@ -168,16 +168,24 @@ def test_site_that_returns_shortly_before_its_turn_passes_at_once(monkeypatch):
     def list_turns():
         return [(b[3]["kind"], b[0] - a[0]) for a, b in pairwise(events) if b[1] == site]
 
-    simulation.stop_site(site, is_silent=False)
-    simulation.start_site(site)
-    host = simulation.hosts[site]
-    with monkeypatch.context() as patch:
-        patch.setattr(host.engine.context, "is_draining", True)
-        simulation.wait_for_saves(100, timeout_s=60)
-        assert simulation.loop.run_until(lambda: 2 <= count_unplanned_sites() <= 5, 30)
-    host.engine.request_poll()
     simulation.listeners.append(lambda *item: item[2] == "proposed" and events.append(item))
-    assert simulation.loop.run_until(lambda: "update" in dict(list_turns()), 30)
+    # The round's last turns can be planned before the advertisement of the return has arrived.
+    for _ in range(4):
+        simulation.stop_site(site, is_silent=False)
+        simulation.start_site(site)
+        host = simulation.hosts[site]
+        with monkeypatch.context() as patch:
+            patch.setattr(host.engine.context, "is_draining", True)
+            simulation.wait_for_saves(100, timeout_s=60)
+            assert simulation.loop.run_until(lambda: 2 <= count_unplanned_sites() <= 5, 30)
+        host.engine.request_poll()
+        events.clear()
+        returned_at = simulation.loop.now
+        assert simulation.loop.run_until(lambda: "update" in dict(list_turns()), 30)
+        if next(item[0] for item in events if item[1] == site) - returned_at < 2:
+            break
+    else:
+        pytest.fail("the site never returned shortly before its turn")
     kind, held_s = list_turns()[0]
     assert kind == "pass" and held_s < 0.2
     assert len(list_turns()) <= 3
