@@ -15,7 +15,7 @@ from parallax_walk.notes.store.database import NOTES_FORMAT_VERSION
 from parallax_walk.notes.store.sources import Source, read_sources
 from parallax_walk.notes.store.tables import NoteTables
 from parallax_walk.notes.store.writer import StoreWriter
-from parallax_walk.notes.withdrawals import relocation, restores, site_list
+from parallax_walk.notes.withdrawals import markers, relocation, restores, site_list
 from parallax_walk.notes.withdrawals.entries import Withdrawals
 from parallax_walk.notes.withdrawals.site_files import find_local_lists
 
@@ -41,9 +41,12 @@ class SiteNoteStore(NoteStore):
             site_list.merge_lists(other_paths, path, self)
             is_new_directory = relocation.merge_previous_lists(self, path)
             self._exchange_entries()
+            # A command in another container cannot reach this user's copy.
+            with contextlib.suppress(StorageError):
+                restores.update_copies(self, path)
             relocation.unregister_local_lists(self)
             if not relocation.is_adopted(self.directory, path):
-                relocation.check_registered_lists(self)
+                relocation.check_registered_lists(self, path)
             if is_new_directory:
                 relocation.adopt_directory(self, path)
             relocation.record_list_path(self.directory, path)
@@ -59,6 +62,7 @@ class SiteNoteStore(NoteStore):
         with contextlib.closing(StoreWriter(self.directory, NODE_LOCK_TIMEOUT_S)) as writer:
             with writer.open_transaction():
                 publish_notes(_apply_lists(open_tables(writer), self._list_path))
+                markers.create_marker(writer)
             site_list.update_list(writer, self._list_path)
 
 

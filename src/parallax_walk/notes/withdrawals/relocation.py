@@ -19,6 +19,8 @@ from parallax_walk.storage.files import write_file
 
 # In a notes directory. It has the path of the list of the site that uses this directory.
 _LIST_PATH_FILE_NAME = "site-list-path"
+# The same, once the registered lists have been found to remove none of these notes.
+_CHECKED_FILE_NAME = "registry-checked"
 _REGISTRY_SETTING = "registry_directory"
 _LATEST_TIME_S = 2**31 - 1
 # Of the site's list. Its only row is the notes directory that the site has last used.
@@ -82,9 +84,16 @@ def is_adopted(directory: Path, path: Path) -> bool:
     return _read_directory(path) == directory.resolve()
 
 
-def check_registered_lists(store: NotesDatabase) -> None:
-    """Raise ConfigurationError if a registered list, which may be this site's, removes a note."""
+def check_registered_lists(store: NotesDatabase, list_path: Path) -> None:
+    """Raise ConfigurationError if a registered list, which may be this site's, removes a note.
+
+    Another user's list may be that of the notes' predecessor, so it counts until they pass once.
+    """
     directory, links = store.directory.resolve(), _list_registered_links(store)
+    checked_file, content = directory / _CHECKED_FILE_NAME, os.fsencode(list_path.resolve())
+    if is_checked := _has_content(checked_file, content):
+        owners = {0, os.geteuid(), directory.stat().st_uid}
+        links = {link: path for link, path in links.items() if _read_owner(link) in owners}
     for path in sorted(set(links.values())):
         if _find_top_directory(path) != _find_top_directory(directory):
             continue
@@ -103,6 +112,10 @@ def check_registered_lists(store: NotesDatabase) -> None:
             f"OLD_DIRECTORY --config node.toml` or move it and its key to {directory.parent}, "
             f"which must have none. Otherwise, or if it stays unreadable, delete the links {names}"
         )
+    # The node could not replace a file that root's `doctor` has created.
+    if not is_checked and os.geteuid() == directory.stat().st_uid:
+        with contextlib.suppress(OSError):
+            write_file(checked_file, content, mode=0o600)
 
 
 def adopt_directory(store: NotesDatabase, path: Path) -> None:
@@ -124,7 +137,7 @@ def record_list_path(directory: Path, path: Path) -> None:
         return
     file, content = directory / _LIST_PATH_FILE_NAME, os.fsencode(path.resolve())
     with contextlib.suppress(OSError):
-        if not file.exists() or file.read_bytes() != content:
+        if not _has_content(file, content):
             write_file(file, content)
 
 
@@ -144,6 +157,18 @@ def forward_local_lists(store: NotesDatabase) -> None:
     with contextlib.suppress(OSError, StorageError):
         if path := find_site_list(store.directory):
             merge_lists(find_local_lists(store.directory), path, store)
+
+
+def _has_content(path: Path, content: bytes) -> bool:
+    with contextlib.suppress(OSError):
+        return path.read_bytes() == content
+    return False
+
+
+def _read_owner(link: Path) -> int | None:
+    with contextlib.suppress(OSError):
+        return link.lstat().st_uid
+    return None
 
 
 def _get_registry_directory() -> Path:

@@ -3,7 +3,8 @@
 Each command keeps a copy of the list in the user's state directory, and records the status change
 times of the three key files. No restore preserves such a time. A restore that skips unchanged files
 leaves the keys alone, but backdates the databases that it replaces. If neither the store, the list
-nor the copy is intact by both tests, none is known to have the latest withdrawals.
+nor the copy is intact by both tests, none is known to have the latest withdrawals, unless the
+store's marker shows that only its owner or mode has changed.
 """
 
 import contextlib
@@ -15,18 +16,24 @@ from blake3 import blake3
 
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import StorageError
-from parallax_walk.notes.digests import KEY_FILE_NAME
+from parallax_walk.notes.digests import KEY_BYTES, KEY_FILE_NAME
 from parallax_walk.notes.store.database import DATABASE_NAME, NotesDatabase
 from parallax_walk.notes.store.writer import StoreWriter
+from parallax_walk.notes.withdrawals.entries import Kind
+from parallax_walk.notes.withdrawals.markers import create_marker, has_latest_marker
 from parallax_walk.notes.withdrawals.site_files import find_local_lists, get_withdrawals_path
 from parallax_walk.notes.withdrawals.site_list import (
     get_copy_directory,
     get_key_path,
+    read_entries,
     update_list,
     write_entries,
 )
 
 _TIMES_SETTING, _DIRECTORY_SETTING = "key_file_times", "copy_directory"
+_REQUEST_KINDS = (Kind.PATIENT, Kind.NOTE_ID, Kind.TEXT, Kind.TEXT_WITHOUT_PATIENT)
+_SELECT_MATCH = """SELECT 1 FROM units WHERE digest = ?1
+UNION ALL SELECT 1 FROM notes WHERE id_digest = ?1 OR text_digest = ?2"""
 RESTORE_MESSAGE = (
     "the node does not use these notes, because they were restored or copied without a later list "
     "of withdrawals, so a patient who was removed after the backup may be stored again; repeat "
@@ -40,16 +47,21 @@ def find_copies(store: NotesDatabase, list_path: Path) -> list[Path]:
 
 
 def update_copies(store: NotesDatabase, list_path: Path) -> None:
-    for path in find_copies(store, list_path):
+    for path in find_copies(store, list_path) if store.read_format_version() > 2 else ():
         update_list(store, path)
 
 
 def is_restore_unconfirmed(store: NotesDatabase, list_path: Path) -> bool:
     times = msgspec.json.decode(store.read_setting(_TIMES_SETTING, b"[]"))
-    intact_times = {
-        time for time, path in _read_key_times(store, list_path) if not _is_backdated(path)
+    intact_paths = {
+        path
+        for time, path in _read_key_times(store, list_path)
+        if time in times and not _is_backdated(path)
     }
-    return bool(times) and intact_times.isdisjoint(times)
+    copies = set(find_copies(store, list_path))
+    if not times or intact_paths - copies or has_latest_marker(store):
+        return False
+    return not intact_paths or _has_other_withdrawals(store, list_path, copies)
 
 
 def record_restore(writer: StoreWriter) -> None:
@@ -69,6 +81,30 @@ def record_key_times(writer: StoreWriter, list_path: Path) -> None:
         writer.write_setting(_DIRECTORY_SETTING, b"\0".join(directories))
     times = sorted({time for time, _ in _read_key_times(writer, list_path)})
     writer.write_setting(_TIMES_SETTING, msgspec.json.encode(times))
+    create_marker(writer)
+
+
+def _has_other_withdrawals(store: NotesDatabase, list_path: Path, copies: set[Path]) -> bool:
+    """Whether another copy has a withdrawal that `copies` lack, and that may concern the store.
+
+    After a move or a new key, removals go to another copy. So do those of a test or another site.
+    """
+    known_times: dict[tuple[str, bytes], int] = {}
+    for path in (list_path, *copies):
+        for kind, hashes, _, time_ms in read_entries(path, store):
+            known_times[kind, hashes] = max(time_ms, known_times.get((kind, hashes), 0))
+    key = store.load_key()
+    for directory in _list_copy_directories(store):
+        for path in set(directory.glob("*.sqlite")) - copies:
+            with contextlib.suppress(OSError, StorageError):
+                has_same_key = get_key_path(path).read_bytes() == key.key
+                for kind, hashes, is_withdrawn, time_ms in read_entries(path, store):
+                    is_new = is_withdrawn and time_ms > known_times.get((kind, hashes), 0)
+                    if is_new and kind in _REQUEST_KINDS:
+                        digests = (key.encrypt_hashes(hashes), key.digest_hash(hashes[:KEY_BYTES]))
+                        if has_same_key or store.read_integer(_SELECT_MATCH, *digests):
+                            return True
+    return False
 
 
 def _get_copy_name(store: NotesDatabase, list_path: Path) -> str:
