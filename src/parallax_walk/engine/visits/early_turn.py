@@ -17,7 +17,7 @@ from parallax_walk.engine.visits.outcome import (
     report_failure,
     report_update,
 )
-from parallax_walk.engine.visits.pass_time import get_pass_time
+from parallax_walk.engine.visits.pass_time import get_earliest_pass_time, get_pass_time
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.errors import ParallaxError, WorkerError
@@ -68,7 +68,10 @@ class EarlyTurn:
 
     def _wait_or_pass(self, origin_at: float, is_started: bool) -> Outcome | None:
         context, schedule, now = self._context, self._schedule, self._context.get_time()
-        if schedule.turnaround_s and schedule.depth:
+        if schedule.depth and self._lookahead.has_discarded_visit:
+            # The next removal may end this visit too, so the token does not wait for it.
+            pass_at = get_earliest_pass_time(schedule, self._needed_at)
+        elif schedule.turnaround_s and schedule.depth:
             count = self._lookahead.pass_count
             is_late = self._lookahead.has_short_notice(schedule, self._needed_at)
             pass_at = get_pass_time(

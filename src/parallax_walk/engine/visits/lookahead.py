@@ -67,6 +67,8 @@ class Lookahead:
         self._available_since = math.inf
         # The passes since this site's last turn that ended otherwise.
         self.pass_count = 0
+        # Whether a removal of notes has ended a visit since a turn last took a result.
+        self.has_discarded_visit = False
 
     @property
     def has_result(self) -> bool:
@@ -126,7 +128,7 @@ class Lookahead:
 
     def release_visit(self, record: Record | None = None) -> None:
         """Call this when a turn has taken the result, with the record of its update."""
-        visit, self.pass_count = self._visit, 0
+        visit, self.pass_count, self.has_discarded_visit = self._visit, 0, False
         # A result that is discarded twice may be the cause of it.
         if visit is not None and record is not None and not visit.was_proposed:
             visit.was_proposed = True
@@ -279,7 +281,7 @@ class Lookahead:
         elif context.visit_backoff.is_excluded_for_fault:
             cause = "the machine is faulty"
         elif context.host.trainer.has_removed_notes():
-            cause = "notes were removed"
+            cause, self.has_discarded_visit = "notes were removed", True
         elif is_expired or tail.step > visit.due_step:
             cause, self._started_at_step = "the token did not arrive", tail.step
         else:

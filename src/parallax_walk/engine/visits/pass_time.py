@@ -56,7 +56,9 @@ def get_pass_time(
         pass_at = received_at + max_s
     if pass_count >= MAX_TURNS_PER_UPDATE - 1 and slowdown <= max_slowdown:
         pass_at = max(pass_at, origin_at + max_s)
-    if schedule.record.kind is Kind.PASS:
-        # Otherwise a consortium in which no site is ready would fill the ledger with passes.
-        pass_at = max(pass_at, received_at + schedule.interval_s)
-    return pass_at
+    return max(pass_at, get_earliest_pass_time(schedule, received_at))
+
+
+def get_earliest_pass_time(schedule: Schedule, received_at: float) -> float:
+    """Without this, a consortium in which no site is ready would fill the ledger with passes."""
+    return received_at + schedule.interval_s * (schedule.record.kind is Kind.PASS)
