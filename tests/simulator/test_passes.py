@@ -155,6 +155,10 @@ def test_new_walk_doubles_its_running_visits_with_each_turnaround(monkeypatch):
     assert min(map(get_age, updates[-10:])) >= 12
 
 
+def wait_until_closely(simulation, condition):
+    assert any(condition() or simulation.loop.run_for(0.005) for _ in range(6000))
+
+
 def test_site_that_returns_shortly_before_its_turn_passes_at_once(monkeypatch):
     simulation = create_simulation(48, 40, link_offsets=(1, 7))
     simulation.get_visit_s = lambda site: 3.0
@@ -170,14 +174,16 @@ def test_site_that_returns_shortly_before_its_turn_passes_at_once(monkeypatch):
 
     simulation.listeners.append(lambda *item: item[2] == "proposed" and events.append(item))
     # The round's last turns can be planned before the advertisement of the return has arrived.
-    for _ in range(4):
+    for _ in range(8):
         simulation.stop_site(site, is_silent=False)
         simulation.start_site(site)
         host = simulation.hosts[site]
         with monkeypatch.context() as patch:
             patch.setattr(host.engine.context, "is_draining", True)
             simulation.wait_for_saves(100, timeout_s=60)
-            assert simulation.loop.run_until(lambda: 2 <= count_unplanned_sites() <= 5, 30)
+            # The turns are planned in bursts, so this state lasts only for milliseconds.
+            wait_until_closely(simulation, lambda: count_unplanned_sites() > 12)
+            wait_until_closely(simulation, lambda: 2 <= count_unplanned_sites() <= 12)
         host.engine.request_poll()
         events.clear()
         returned_at = simulation.loop.now
