@@ -48,6 +48,8 @@ class DiffLogSize(NamedTuple):
 class DiffBackupsSize(NamedTuple):
     site_count: int = 2
     record_count: int = 2
+    file_count: int = 3
+    loss_count: int = 1
 
 
 class VersionsSize(NamedTuple):

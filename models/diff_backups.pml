@@ -1,105 +1,131 @@
 /*
- * The backups of the log of diffs: the sites outside the log can rebuild every save by themselves.
+ * The backups of the log of diffs, as in protocol/backups.py: the members outside the log can
+ * rebuild exactly the witnessed weights, although their own disks are wiped, restored and removed.
  *
  * diff_log.pml covers the disks of the log. Here they are only the source of files. The records
  * form one line, whose unwitnessed end one replacement can abandon. Its steps are then used again,
  * so weights have an id: the step, plus RECORD_COUNT on the new branch. Id 0 is genesis.
  *
  * Parameters, set with -D:
- *   SITE_COUNT      sites outside the log at the start. One of them can become the learner
+ *   SITE_COUNT      sites outside the log at the start. A record can take site 0 into the log
  *   RECORD_COUNT    steps, at most 3
+ *   FILE_COUNT      files that the sites store in all
+ *   LOSS_COUNT      wipes, restores and removals in all
  *
- * A receipt can be lost or repeated, and arrive at any later time. A site learns late that a record
- * is witnessed, and deletes all that it may. A new acceptor is left out: no save waits for it,
- * because it displaces a disk with the weights.
+ * Every receipt arrives at once: a late or lost one only allows fewer rounds. The coordinator
+ * notices a loss late, and can be replaced by one that has only the last round's summary. A site
+ * learns late that a record is witnessed, and deletes all that it may.
+ *
+ * The assertion is suspended from a loss until the coordinator has noticed it and found evidence.
+ * So it fails if a record is witnessed, or a repair left out, on the strength of a known loss.
  */
 
 #define bit(index) (1 << (index))
 #define has_bit(bits, index) (((bits) >> (index)) & 1)
 #define get_id(step) ((step) > fork_step -> (step) + RECORD_COUNT : (step))
 #define get_step(id) ((id) > RECORD_COUNT -> (id) - RECORD_COUNT : (id))
-#define is_on_line(id) (get_step(id) <= committed && get_id(get_step(id)) == (id))
+#define get_outside_sites(step) (members & ~((step) >= join_step -> 1 : 0))
 #define ALL_SITES (bit(SITE_COUNT) - 1)
+#define NEVER (RECORD_COUNT + 1)
 
-/* Each site's disk, and the receipts that it has sent, as bit sets of ids. */
+/* Each site's disk, as bit sets of ids. */
 byte snapshots[SITE_COUNT];
 byte diffs[SITE_COUNT];
-byte sent_snapshots[SITE_COUNT];
-byte sent_diffs[SITE_COUNT];
+byte members = ALL_SITES;
 
-byte committed, witnessed;
+byte committed, witnessed, file_count, loss_count;
 byte fork_step = RECORD_COUNT;
-byte outside_sites = ALL_SITES;
+/* The first step whose record has site 0 in the log. */
+byte join_step = NEVER;
 
-/* BackupTracker: the receipts of diffs that have arrived, by site, and the step that they cover. */
-byte receipts[SITE_COUNT];
-byte backed_up;
+/* ReplicaState.backups: the receipts of the processes in the coordinator's view, and a summary. */
+byte snapshot_receipts[SITE_COUNT];
+byte diff_receipts[SITE_COUNT];
+byte summary_id, summary_sites;
 
-/* The newest round that reported keepers, and the sites that were then outside the log. */
-byte protected, protecting_sites;
+/* The sites whose loss the coordinator has yet to notice, and whether a repair is outstanding. */
+byte unnoticed_sites;
+bool is_repairing;
 
 /* Zero between atomic steps. */
 byte site, step, choice;
 
-hidden int i, j, all_snapshots, all_diffs, is_rebuilt, newest_rebuilt, newest, base_step;
+hidden int i, j, all_snapshots, all_diffs, is_rebuilt, base_step;
+hidden int counted_sites, holders, holder, has_evidence;
 
-inline advance_step() {
-    all_diffs = 0;
-    for (i : 0 .. SITE_COUNT - 1) {
-        all_diffs = all_diffs | receipts[i]
-    };
+/* backups._list_sufficient_holders */
+inline find_evidence(r) {
+    counted_sites = ALL_SITES & ~(r >= join_step -> 1 : 0);
+    holders = 0; has_evidence = true; j = r;
     do
-    :: backed_up < committed && has_bit(all_diffs, get_id(backed_up + 1)) -> backed_up++
+    :: j > 0 ->
+        holder = -1;
+        for (i : 0 .. SITE_COUNT - 1) {
+            holder = (has_bit(counted_sites, i) && has_bit(snapshot_receipts[i], get_id(j)) -> i : holder)
+        };
+        if
+        :: holder >= 0 -> holders = holders | bit(holder); j = 0
+        :: holder < 0 && summary_id == get_id(j) && (summary_sites & ~counted_sites) == 0 ->
+            holders = holders | summary_sites; j = 0
+        :: else ->
+            for (i : 0 .. SITE_COUNT - 1) {
+                holder = (has_bit(counted_sites, i) && has_bit(diff_receipts[i], get_id(j)) -> i : holder)
+            };
+            if
+            :: holder >= 0 -> holders = holders | bit(holder); j--
+            :: else -> has_evidence = false; j = 0
+            fi
+        fi
     :: else -> break
     od;
     skip
 }
 
-/* BackupTracker._receive_receipt. A receipt names its weights by their hash. */
-inline receive_receipt(s, id, is_complete) {
-    if
-    :: has_bit(outside_sites, s) ->
-        if
-        :: is_complete && is_on_line(id) && get_step(id) > backed_up -> backed_up = get_step(id)
-        :: !is_complete -> receipts[s] = receipts[s] | bit(id)
-        :: else
-        fi
-    :: else
-    fi;
-    advance_step()
-}
-
-/* Coordinator._start_round. With keepers, the receivers up to `r` log `saved`. */
+/* witnessing.receive_reply. For the witnessed record, this is the search for gaps instead. */
 inline witness_record(r) {
-    witnessed = r;
+    find_evidence(r);
     if
-    :: r <= backed_up -> protected = r; protecting_sites = outside_sites
+    :: has_evidence ->
+        witnessed = r; summary_id = get_id(r); summary_sites = holders;
+        is_repairing = unnoticed_sites != 0
     :: else
     fi
 }
 
-/* BackupTracker._reopen_updates */
-inline admit_learner(s) {
-    outside_sites = outside_sites & ~bit(s);
-    receipts[s] = 0; backed_up = 0;
-    advance_step()
+/* The disk keeps its files up to `kept_step`: none after a wipe, and some after a restore. */
+inline lose_disk(s, kept_step, is_removed) {
+    for (j : 1 .. 2 * RECORD_COUNT) {
+        if
+        :: get_step(j) > kept_step ->
+            snapshots[s] = snapshots[s] & ~bit(j); diffs[s] = diffs[s] & ~bit(j)
+        :: else
+        fi
+    };
+    members = members & ~(is_removed * bit(s));
+    unnoticed_sites = unnoticed_sites | bit(s); is_repairing = true; loss_count++
 }
 
-/* The candidate has stored the weights of `r`. Abandoned weights may have been their backup. */
-inline replace_committee(r) {
-    fork_step = r; committed = r; backed_up = 0; protected = 0;
+/* The link state or the manifest shows that the process of `s` is no running member. */
+inline notice_loss(s) {
+    unnoticed_sites = unnoticed_sites & ~bit(s);
+    snapshot_receipts[s] = 0;
+    diff_receipts[s] = 0;
+    summary_id = (has_bit(summary_sites, s) -> 0 : summary_id);
+    summary_sites = (summary_id -> summary_sites : 0)
+}
+
+inline replace_coordinator() {
     for (i : 0 .. SITE_COUNT - 1) {
-        receipts[i] = 0
+        snapshot_receipts[i] = 0; diff_receipts[i] = 0
     };
     skip
 }
 
-/* Replica.get_pinned_hashes, at a site that knows the steps up to `known` as witnessed. */
+/* WeightCatalog._select_backups, at a site that knows the steps up to `known` as witnessed. */
 inline collect_garbage(s, known) {
-    base_step = 0; newest = 0;
-    for (j : 1 .. committed) {
-        newest = (has_bit(snapshots[s], get_id(j)) -> get_id(j) : newest);
-        base_step = (has_bit(snapshots[s], get_id(j)) && j <= known -> j : base_step)
+    base_step = 0;
+    for (j : 1 .. known) {
+        base_step = (has_bit(snapshots[s], get_id(j)) -> j : base_step)
     };
     for (j : 1 .. 2 * RECORD_COUNT) {
         if
@@ -107,7 +133,7 @@ inline collect_garbage(s, known) {
         :: else
         fi;
         if
-        :: j != newest && j != get_id(base_step) && get_step(j) <= base_step ->
+        :: j != get_id(base_step) && get_step(j) <= base_step ->
             snapshots[s] = snapshots[s] & ~bit(j)
         :: else
         fi
@@ -115,19 +141,21 @@ inline collect_garbage(s, known) {
     skip
 }
 
-/* reports.find_rebuildable_weights */
+/* reports.find_rebuildable_weights, after the loss of every disk of the witnessed record's log. */
 inline check_backups() {
-    all_snapshots = 0; all_diffs = 0; is_rebuilt = true; newest_rebuilt = 0;
+    all_snapshots = 0; all_diffs = 0; is_rebuilt = true;
     for (i : 0 .. SITE_COUNT - 1) {
-        all_snapshots = all_snapshots | has_bit(protecting_sites, i) * snapshots[i];
-        all_diffs = all_diffs | has_bit(protecting_sites, i) * diffs[i]
+        all_snapshots = all_snapshots | has_bit(get_outside_sites(witnessed), i) * snapshots[i];
+        all_diffs = all_diffs | has_bit(get_outside_sites(witnessed), i) * diffs[i]
     };
-    for (j : 1 .. committed) {
-        is_rebuilt = has_bit(all_snapshots, get_id(j)) || is_rebuilt && has_bit(all_diffs, get_id(j));
-        newest_rebuilt = (is_rebuilt -> j : newest_rebuilt)
+    for (j : 1 .. witnessed) {
+        is_rebuilt = has_bit(all_snapshots, get_id(j)) || is_rebuilt && has_bit(all_diffs, get_id(j))
     };
-    assert(newest_rebuilt >= protected)
+    assert(is_rebuilt || is_repairing)
 }
+
+#define can_store (step > 0 && step <= committed && file_count < FILE_COUNT && is_running)
+#define is_running has_bit(members & ~unnoticed_sites, site)
 
 active proctype network() {
     do
@@ -136,26 +164,29 @@ active proctype network() {
         select(step : 0 .. RECORD_COUNT);
         select(choice : 0 .. 1);
         if
-        :: step == committed + 1 -> d_step { committed++; advance_step() }
-        :: step > 0 && step <= committed && !choice ->
+        :: step == committed + 1 ->
+            d_step { committed++; join_step = (choice && join_step == NEVER -> step : join_step) }
+        :: can_store && !choice ->
             d_step {
-                diffs[site] = diffs[site] | bit(get_id(step));
-                sent_diffs[site] = sent_diffs[site] | bit(get_id(step))
+                diffs[site] = diffs[site] | bit(get_id(step)); file_count++;
+                diff_receipts[site] = diff_receipts[site] | bit(get_id(step))
             }
-        :: step > 0 && step <= committed && choice ->
+        :: can_store && choice ->
             d_step {
-                snapshots[site] = snapshots[site] | bit(get_id(step));
-                sent_snapshots[site] = sent_snapshots[site] | bit(get_id(step))
+                snapshots[site] = snapshots[site] | bit(get_id(step)); file_count++;
+                snapshot_receipts[site] = snapshot_receipts[site] | bit(get_id(step))
             }
-        :: step > 0 && has_bit(sent_diffs[site], step + choice * RECORD_COUNT) ->
-            d_step { receive_receipt(site, step + choice * RECORD_COUNT, false) }
-        :: step > 0 && has_bit(sent_snapshots[site], step + choice * RECORD_COUNT) ->
-            d_step { receive_receipt(site, step + choice * RECORD_COUNT, true) }
-        :: step > 0 && step >= witnessed && step <= committed -> d_step { witness_record(step) }
+        :: step >= witnessed && step <= committed -> d_step { witness_record(step) }
         :: step <= witnessed -> d_step { collect_garbage(site, step) }
-        :: site == 0 && outside_sites == ALL_SITES -> d_step { admit_learner(site) }
+        :: loss_count < LOSS_COUNT && step < committed && (step == 0 || !choice) ->
+            d_step { lose_disk(site, step, choice) }
+        :: has_bit(unnoticed_sites, site) -> d_step { notice_loss(site) }
+        :: step == 0 && choice -> d_step { replace_coordinator() }
         :: fork_step == RECORD_COUNT && step >= witnessed && step < committed ->
-            d_step { replace_committee(step) }
+            d_step {
+                fork_step = step; committed = step;
+                join_step = (join_step > step -> NEVER : join_step)
+            }
         :: skip
         fi;
         d_step {

@@ -11,8 +11,10 @@ from parallax_walk.engine.consensus.coordinator import Coordinator, get_round_in
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.messages import LedgerRequest, TreeRequest, WeightsRequest
 from parallax_walk.engine.visits import committee
+from parallax_walk.protocol.leases import LEASE_DURATION_S
+from parallax_walk.protocol.records import Kind
 from parallax_walk.status import PauseCause
-from parallax_walk.storage.layout import find_snapshot_name, parse_blob_name
+from parallax_walk.storage.layout import parse_blob_name
 from tests.engine.test_diff_log import (
     Traffic,
     create_simulation,
@@ -109,18 +111,21 @@ def test_coordinator_finds_another_site_if_author_and_receiver_store_nothing():
     assert not list_lost_steps(simulation, saved)
 
 
-def test_receivers_store_the_weights_if_no_backup_is_confirmed():
-    simulation = create_simulation()
-    traffic, step = Traffic(simulation), simulation.checker.chosen[-1].step + 20
+def test_nothing_is_witnessed_or_saved_until_a_backup_is_confirmed():
+    simulation = create_simulation(17)
+    traffic, checker = Traffic(simulation), simulation.checker
     traffic.is_lost = lambda site, neighbor, message: isinstance(message, BackupStored)
-    site = simulation.list_others(list_keepers(simulation))[-1]
-
-    def has_saved():
-        saved = simulation.checker.saved.values()
-        return any(x.step > step and x.next_holder.site == site for x in saved)
-
-    assert simulation.loop.run_until(has_saved, 10)
-    assert traffic.list_messages(WeightsRequest, site)
+    simulation.loop.run_for(2)
+    counts = checker.history.witnessed.slot, len(checker.saved)
+    read_count = simulation.event_counts["read"]
+    # This outlasts a read lease.
+    simulation.loop.run_for(LEASE_DURATION_S + 5)
+    assert (checker.history.witnessed.slot, len(checker.saved)) == counts
+    assert simulation.event_counts["read"] > read_count
+    assert not simulation.event_counts["read_refused"]
+    assert simulation.event_counts["backup_requested"] < 10
+    traffic.is_lost = lambda site, neighbor, message: False
+    simulation.wait_for_saves(20, timeout_s=10)
 
 
 def test_backups_need_no_request_unless_author_and_receiver_are_log_sites():
@@ -170,12 +175,10 @@ def test_records_that_the_coordinator_has_missed_need_no_complete_weights(monkey
 
 def test_backups_of_a_site_that_becomes_the_learner_are_replaced():
     simulation = create_simulation(24, depth=8, link_offsets=(1, 3))
-    learner = simulation.checker.chosen[-1].learner
-    others = simulation.list_others(list_keepers(simulation))
-    named = next(item for item in simulation.checker.chosen if item.learner == learner)
-    later = simulation.checker.chosen[named.slot :]
-    disks = [simulation.machines[site].disk for site in others]
-    assert any(find_snapshot_name(disk.blobs, x.weights_hash) for disk in disks for x in later)
+    first_slot = next(item.slot for item in simulation.checker.chosen if item.learner is not None)
+    learner, records = simulation.checker.chosen[-1].learner, simulation.checker.chosen[:first_slot]
+    sites = [{x.author, x.next_holder.site} for x in records if x.kind is Kind.UPDATE]
+    assert any(learner in item and item <= set(list_keepers(simulation)) for item in sites)
     saved = wipe_log_sites(simulation)
     simulation.expect_resumption()
     assert not list_lost_steps(simulation, saved)
@@ -200,7 +203,10 @@ def test_saves_need_no_download_of_weights_after_a_rotation(monkeypatch):
     simulation = create_simulation(24, depth=12)
     traffic, learner = Traffic(simulation), simulation.checker.chosen[-1].learner
     traffic.is_lost = lambda site, neighbor, message: isinstance(message, WeightsBackupRequest)
-    acceptors = simulation.list_acceptors()
+    acceptors, request_count = (
+        simulation.list_acceptors(),
+        simulation.event_counts["backup_requested"],
+    )
     monkeypatch.setattr(Coordinator, "find_coordinator", lambda _: acceptors[-1])
     with monkeypatch.context() as patch:
         patch.setattr(committee, "TERM_DEADLINE_COUNT", 0.01)
@@ -208,8 +214,11 @@ def test_saves_need_no_download_of_weights_after_a_rotation(monkeypatch):
     assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].learner is not None, 5)
     simulation.loop.run_for(1)
     record = simulation.checker.chosen[-1]
-    coordinator = simulation.hosts[acceptors[-1]].engine._coordinator
-    assert simulation.loop.run_until(lambda: coordinator.has_backup(record), 1)
+    assert simulation.loop.run_until(
+        lambda: simulation.checker.history.witnessed.slot >= record.slot, 1
+    )
+    assert simulation.event_counts["backup_requested"] == request_count
+    traffic.is_lost = lambda site, neighbor, message: False
     monkeypatch.undo()
     saved = wipe_log_sites(simulation)
     simulation.expect_resumption()
@@ -235,6 +244,7 @@ def test_rotation_that_moves_the_coordinator_delays_no_save(monkeypatch):
     assert min(message.request.keeper_count for message in traffic.list_messages(TreeRequest))
     interval_s = get_round_interval_s(simulation.hosts[0].engine.context)
     assert max(b - a for a, b in pairwise([*times, simulation.loop.now])) < 1.25 * interval_s
+    traffic.is_lost = lambda site, neighbor, message: False
     saved = wipe_log_sites(simulation)
     simulation.expect_resumption()
     assert not list_lost_steps(simulation, saved)

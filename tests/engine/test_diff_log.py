@@ -4,24 +4,23 @@ import msgspec
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.log import diff_log, lag, recipients
+from parallax_walk.engine.log import diff_log, lag
 from parallax_walk.engine.log.messages import DiffRequest, GapRequest, StagedChunk
 from parallax_walk.engine.messages import Propose, WeightsRequest, decode_message
 from parallax_walk.engine.visits import committee
 from parallax_walk.overlay.router import Envelope
-from parallax_walk.protocol import saves
+from parallax_walk.protocol import backups, saves
 from parallax_walk.protocol.messages import Commit
 from parallax_walk.testbed.simulator import copies
 from parallax_walk.testbed.simulator.copies import has_synced_weights
 from parallax_walk.testbed.simulator.event_loop import ViolationError
-from tests.simulator.known_violations import SAVES_WITHOUT_BACKUP
 from tests.simulator.scripted import ScriptedSimulation
 
 
 @pytest.fixture(autouse=True)
 def use_rules_of_large_consortia(monkeypatch):
-    monkeypatch.setattr(recipients, "MAX_FULL_LOG_MEMBER_COUNT", 0)
-    monkeypatch.setattr(copies, "MAX_FULL_LOG_MEMBER_COUNT", 0)
+    monkeypatch.setattr(backups, "MAX_FULL_LOG_MEMBER_COUNT", 8)
+    monkeypatch.setattr(copies, "MAX_FULL_LOG_MEMBER_COUNT", 8)
 
 
 class Traffic:
@@ -129,7 +128,6 @@ def test_checker_finds_a_save_on_four_disks(monkeypatch):
         simulation.loop.run_for(5)
 
 
-@SAVES_WITHOUT_BACKUP
 def test_acceptors_fetch_the_records_that_were_lost():
     simulation = create_simulation()
     acceptors, traffic = simulation.list_acceptors(), Traffic(simulation)

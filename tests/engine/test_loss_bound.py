@@ -13,6 +13,7 @@ from parallax_walk.engine.messages import LedgerRequest, Propose, TreeRequest
 from parallax_walk.engine.visits import committee, early_turn, record_builder
 from parallax_walk.engine.visits.committee import CommitteeFields
 from parallax_walk.engine.visits.outcome import Outcome
+from parallax_walk.protocol import backups
 from parallax_walk.protocol.messages import Commit
 from parallax_walk.protocol.records import Kind
 from parallax_walk.status import PauseCause
@@ -216,6 +217,7 @@ def list_surviving_slots(simulation):
 
 
 def test_checker_catches_a_save_after_an_update_without_a_backup(monkeypatch):
-    monkeypatch.setattr(BackupTracker, "has_backup", lambda tracker, record: True)
+    monkeypatch.setattr(backups, "_list_sufficient_holders", lambda *_: iter([frozenset()]))
+    monkeypatch.setattr(BackupTracker, "request_backups", lambda *_: None)
     with pytest.raises(ViolationError, match="has no backup outside the log"):
         create_simulation(17).wait_for_saves(60)

@@ -5,7 +5,6 @@ from functools import partial
 import pytest
 
 from parallax_walk.engine.consensus import backup_writer, receiver_role
-from parallax_walk.engine.log.messages import BackupStored
 from parallax_walk.engine.messages import WeightsChunk, WeightsKept, WeightsMissing, WeightsRequest
 from parallax_walk.engine.weights.server import COPY_PRIORITY
 from parallax_walk.testbed.scenario import create_scenario
@@ -18,7 +17,7 @@ def test_receivers_take_turns_and_all_save_once_the_keepers_return(monkeypatch):
     simulation = create_simulation(24, depth=12, scenario=create_scenario(24, train_ms=1000))
     others = simulation.list_others(list_keepers(simulation))
     traffic = Traffic(simulation)
-    traffic.is_lost = lambda site, neighbor, message: isinstance(message, BackupStored)
+    traffic.is_lost = lambda site, neighbor, message: isinstance(message, WeightsKept)
     first_step = simulation.checker.chosen[-1].step
     simulation.loop.run_for(5)
     last_step = simulation.checker.chosen[-1].step

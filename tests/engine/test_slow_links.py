@@ -9,7 +9,6 @@ from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.messages import LedgerRequest, LedgerRows
 from parallax_walk.overlay.router import LEDGER_PRIORITY
 from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite
-from tests.simulator.known_violations import SAVES_WITHOUT_OWN_WEIGHTS
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -26,7 +25,6 @@ def test_diffs_do_not_queue_for_a_slow_acceptor_that_does_not_train():
     simulation.wait_for_saves(3, timeout_s=120)
 
 
-@SAVES_WITHOUT_OWN_WEIGHTS
 def test_slow_backup_link_causes_no_regeneration():
     sites = tuple(
         ScenarioSite(f"s{index}", f"r{index % 4}", note_count=1000) for index in range(12)
@@ -55,7 +53,6 @@ def test_slow_backup_link_causes_no_regeneration():
 
 
 @pytest.mark.parametrize("seed", [0, 14, 20])
-@SAVES_WITHOUT_OWN_WEIGHTS
 def test_saves_of_a_slow_site_do_not_pile_up_under_lookahead(seed):
     """The diffs take 0.5 Mb/s, and the ledger alone would fill the link."""
     simulation = ScriptedSimulation(

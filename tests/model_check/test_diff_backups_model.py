@@ -4,32 +4,37 @@ import pytest
 
 from models.check import DiffBackupsSize, check_model, read_model
 
-TWO_RECORDS, TWO_SITES = DiffBackupsSize(site_count=1), DiffBackupsSize(record_count=1)
+SIZE = DiffBackupsSize()
 
 # Name: original text and replacement.
 MUTANTS = {
-    "round_needs_no_backup": (":: r <= backed_up ->", ":: true ->"),
-    "receipt_covers_earlier_diffs": (":: is_complete && is_on_line", ":: is_on_line"),
-    "receipt_is_matched_by_its_step": ("is_complete && is_on_line(id)", "is_complete"),
-    "receipt_of_a_log_site_counts": (":: has_bit(outside_sites, s) ->", ":: true ->"),
-    "learner_keeps_its_receipts": ("receipts[s] = 0; backed_up = 0", "backed_up = 0"),
-    "learner_reopens_no_update": ("receipts[s] = 0; backed_up = 0", "receipts[s] = 0"),
-    "replacement_reopens_no_update": ("committed = r; backed_up = 0;", "committed = r;"),
-    "certified_weights_release_diffs": (
-        ":: get_step(j) <= base_step -> diffs",
-        ":: get_step(j) <= get_step(newest) -> diffs",
+    "round_needs_no_backup": (":: has_evidence ->", ":: true ->"),
+    "diff_covers_earlier_diffs": ("bit(holder); j--", "bit(holder); j = 0"),
+    "receipt_is_matched_by_its_step": (
+        "has_bit(snapshot_receipts[i], get_id(j))",
+        "has_bit(snapshot_receipts[i], j)",
     ),
+    "later_weights_count": (
+        "has_bit(snapshot_receipts[i], get_id(j))",
+        "snapshot_receipts[i] >> get_id(j)",
+    ),
+    "receipt_of_a_log_site_counts": ("ALL_SITES & ~(r >= join_step -> 1 : 0)", "ALL_SITES"),
+    "summary_with_a_log_site_counts": (" && (summary_sites & ~counted_sites) == 0", ""),
+    "snapshot_receipt_outlives_its_disk": ("snapshot_receipts[s] = 0;", ""),
+    "diff_receipt_outlives_its_disk": ("diff_receipts[s] = 0;", ""),
+    "summary_outlives_its_disks": ("(has_bit(summary_sites, s) -> 0 : summary_id)", "summary_id"),
+    "summary_omits_inherited_sites": ("holders = holders | summary_sites; ", ""),
+    "certified_weights_release_files": ("for (j : 1 .. known)", "for (j : 1 .. committed)"),
     "witnessed_record_releases_diffs": (
         ":: get_step(j) <= base_step -> diffs",
         ":: get_step(j) <= known -> diffs",
     ),
-    "certified_weights_release_snapshots": (" && get_step(j) <= base_step ->\n", " ->\n"),
+    "unwitnessed_snapshots_are_deleted": (" && get_step(j) <= base_step ->\n", " ->\n"),
 }
 
 
-@pytest.mark.parametrize("size", [TWO_RECORDS, TWO_SITES], ids=str)
-def test_model_has_no_violation(size):
-    result = check_model(read_model(size), size, memory_limit_mb=512)
+def test_model_has_no_violation():
+    result = check_model(read_model(SIZE), SIZE, memory_limit_mb=512)
     assert result.violation is None
     assert result.state_count > 100
 
@@ -37,7 +42,7 @@ def test_model_has_no_violation(size):
 @pytest.mark.parametrize("name", MUTANTS)
 def test_mutant_is_caught(name):
     original, replacement = MUTANTS[name]
-    source = read_model(TWO_RECORDS)
+    source = read_model(SIZE)
     assert source.count(original) == 1
-    result = check_model(source.replace(original, replacement), TWO_RECORDS, memory_limit_mb=512)
-    assert "protected" in (result.violation or "no violation")
+    result = check_model(source.replace(original, replacement), SIZE, memory_limit_mb=512)
+    assert "is_rebuilt" in (result.violation or "no violation")

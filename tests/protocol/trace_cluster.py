@@ -13,6 +13,7 @@ from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.leases import LEASE_DURATION_S, Lease
 from parallax_walk.protocol.messages import (
     AncestryReply,
+    BackupsRevoked,
     ConfirmationRequest,
     ForkProof,
     ReplacementPhase,
@@ -35,7 +36,7 @@ from parallax_walk.protocol.records import (
     encode_vote,
 )
 from parallax_walk.protocol.rejoin import Continuity, Identity
-from parallax_walk.protocol.state import WitnessState, create_state
+from parallax_walk.protocol.state import Backup, WitnessState, create_state
 from parallax_walk.protocol.versions import Version
 from tests.protocol.trace_site import Site
 from tests.protocol.trace_text import Formatter, format_sites, parse_sites
@@ -310,9 +311,25 @@ class Cluster:
     def run_site_repeat_votes(self, site):
         site.apply_input(inputs.RepeatVotes(site.collector))
 
-    def run_site_witness(self, site, keepers="0"):
-        committed = site.state.committed
+    def run_site_witness(self, site, keepers="0", renews=False):
+        committed = site.state.witness.witnessed if renews else site.state.committed
+        rounds = site.state.rounds
         site.apply_input(inputs.StartWitnessRound(next(self._ids), committed, int(keepers)))
+        if site.state.rounds is rounds:
+            site.log("starts no round")
+
+    def run_site_receive_receipt(self, site, name, by, complete=False, boot_id=None):
+        """The running process of `by` reports the diff of a record, or its complete weights."""
+        record, (sender,) = self.entries[name].record, parse_sites(by)
+        parent = next(
+            x.record for x in self.entries.values() if x.record.hash == record.parent_hash
+        )
+        holder = Holder(sender, int(boot_id or self.sites[sender].process.boot_id))
+        backup = Backup(None if complete else parent.weights_hash, frozenset([holder]))
+        site.apply_input(inputs.RecordBackup(record.step, record.weights_hash, backup))
+
+    def run_site_revoke_backups(self, site, destinations):
+        site.send(parse_sites(destinations), BackupsRevoked(site.process.boot_id))
 
     def run_site_assume_witnessed(self, site):
         """Stands for a round that a trace about something else leaves out."""
@@ -399,8 +416,12 @@ class Cluster:
         self.entries[name], self.formatter.names[entry.record.hash] = entry, name
         return entry
 
-    def _parse_changes(self, name, parent, next="none", committee=None, publish=False, serial=None):
+    def _parse_changes(
+        self, name, parent, next="none", committee=None, publish=False, serial=None, learner=None
+    ):
         changes = {"next_holder": None, "walk_time_ms": len(self.entries)}
+        if learner:
+            (changes["learner"],) = parse_sites(learner)
         if next != "none":
             site = self.sites[parse_sites(next)[0]]
             changes["next_holder"] = Holder(site.index, site.process.boot_id)

@@ -81,6 +81,9 @@ class Site:
     def verify_signature(self, public_key, signature, data):
         return signature == public_key + data
 
+    def has_log(self, chain):
+        return self.cluster.has_lookahead
+
     def has_stored_weights(self, weights_hash):
         return weights_hash in self.disk.weights_hashes
 

@@ -74,6 +74,8 @@ class Formatter:
                 details = f"call {call_id}, {'counted' if sites else 'not counted'}"
             case messages.Witnessed(_, (_, _, slot)):
                 details = f"up to slot {slot}"
+            case messages.BackupSummary(step, _, holders):
+                details = f"step {step} on {format_sites(holder.site for holder in holders)}"
             case messages.ReplacementRequest(_, phase, ballot):
                 details = f"{phase.name.lower()} {format_ballot(ballot)}"
             case messages.ReplacementReply(promised=ballot, committed=None):

@@ -39,11 +39,3 @@ def expect_violation(pattern, reason, owner=CopyChecker, method_name="check_save
         return run_test
 
     return decorate_test
-
-
-SAVES_WITHOUT_OWN_WEIGHTS = expect_violation(
-    "which its own disk cannot rebuild", "a slow member of a small consortium saves only a diff"
-)
-SAVES_WITHOUT_BACKUP = expect_violation(
-    "has no backup outside the log", "a receiver that keeps the log waits for no backup"
-)

@@ -15,9 +15,6 @@ from parallax_walk.testbed.simulator.runner import run_schedule
 from tests.simulator.scripted import ScriptedSimulation
 
 SITE_COUNT = 21
-LOST_BACKUPS = pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="a backup that is lost is not made again"
-)
 
 
 def create_simulation(seed=0):
@@ -50,7 +47,6 @@ def find_fatal_sites(simulation):
     return sites
 
 
-@LOST_BACKUPS
 @pytest.mark.parametrize("fault", ["wipe", "restore", "removal"])
 def test_lost_backups_are_replaced_within_the_repair_time(fault):
     simulation = create_simulation()
@@ -117,7 +113,6 @@ def test_sweeps_have_many_schedules_in_the_default_mode():
     assert all(len(item.scenario.sites) > 16 and item.lookahead_depth for item in default)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="saves rest on lost backups")
 def test_loss_of_backups_and_then_of_the_log_loses_no_save():
     for seed, kind in enumerate(2 * ("wipe", "restore", "remove_site")):
         result = run_schedule(draw_large_schedule(seed, 21, (kind,)))

@@ -13,7 +13,6 @@ from parallax_walk.engine.visits import early_update
 from parallax_walk.engine.weights.cache import decode_and_verify
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.protocol.records import Kind, Visit, Voter, create_genesis_record
-from tests.simulator.known_violations import SAVES_WITHOUT_OWN_WEIGHTS
 from tests.simulator.scripted import ScriptedSimulation
 from tests.simulator.test_lookahead import count_events, get_newest_route
 
@@ -83,7 +82,6 @@ def test_results_after_a_lost_diff_are_proposed_again_without_training():
     assert counts["early_visit_dropped"] == 0
 
 
-@SAVES_WITHOUT_OWN_WEIGHTS
 def test_acceptor_that_is_too_slow_for_the_diffs_still_gets_versions():
     simulation = ScriptedSimulation(
         7, link_offsets=(1, 2), uplinks={0: 1.2}, lookahead_depth=22, parameter_count=60_000

@@ -6,9 +6,9 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.engine.log import recipients
 from parallax_walk.engine.messages import Advertisements, Propose
 from parallax_walk.engine.visits.lookahead import LIFETIME_DEADLINE_COUNT
+from parallax_walk.protocol import backups
 from parallax_walk.testbed.checks.checker import check_age_limits
 from parallax_walk.testbed.simulator import copies
 from parallax_walk.walk.bounds import get_max_delay_updates
@@ -64,8 +64,8 @@ def get_newest_route(simulation):
     return decode_walk_state(chain.entries[-1].walk_state).route
 
 
-@patch.object(recipients, "MAX_FULL_LOG_MEMBER_COUNT", 0)
-@patch.object(copies, "MAX_FULL_LOG_MEMBER_COUNT", 0)
+@patch.object(backups, "MAX_FULL_LOG_MEMBER_COUNT", 8)
+@patch.object(copies, "MAX_FULL_LOG_MEMBER_COUNT", 8)
 def test_work_on_a_discarded_ancestor_is_dropped():
     simulation = ScriptedSimulation(16, lookahead_depth=2, privacy=PrivacySettings(enabled=False))
     counts, engines = count_events(simulation), [simulation.hosts[s].engine for s in range(16)]

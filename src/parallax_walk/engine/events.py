@@ -188,6 +188,13 @@ class CommitteeReplaced(Event, frozen=True):
     acceptors: list[str]
 
 
+class BackupRequested(Event, frozen=True):
+    """Saves wait until `destination` has stored complete weights, since `step` lacks a backup."""
+
+    destination: str
+    step: int
+
+
 class RebuildStarted(WarningEvent, frozen=True):
     """No reachable disk has the newest weights, but the sites have the diffs that lead there."""
 

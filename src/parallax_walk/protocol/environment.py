@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence, Set
 from typing import NamedTuple, Protocol
 
+from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.inventory import Inventory
 from parallax_walk.protocol.records import MemberList
 
@@ -65,11 +66,14 @@ class Environment(Protocol):
 
     def verify_signature(self, public_key: bytes, signature: bytes, data: bytes) -> bool: ...
 
+    def has_log(self, chain: Chain) -> bool:
+        """Return whether the acceptors of `chain` log diffs, as they do with lookahead."""
+
     def has_stored_weights(self, weights_hash: bytes) -> bool:
         """Return whether the disk has a snapshot and every diff from there to these weights."""
 
     def has_stored_diff(self, weights_hash: bytes) -> bool:
-        """Return whether the disk has the diff to these weights, and the site needs no more."""
+        """Return whether the disk has the diff to these weights."""
 
     def list_detached_diffs(self) -> dict[bytes, bytes]:
         """Return the base of each diff on the disk whose base is not, by the hash of its result."""

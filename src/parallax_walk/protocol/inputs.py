@@ -17,6 +17,7 @@ from parallax_walk.protocol.messages import (
 )
 from parallax_walk.protocol.records import Ballot, Entry, Record
 from parallax_walk.protocol.rejoin import Identity
+from parallax_walk.protocol.state import Backup
 
 
 class _Input(msgspec.Struct, frozen=True):
@@ -130,8 +131,19 @@ class ProposeElected(_Input, frozen=True):
     unobtainable_hashes: Set[bytes]
 
 
+class RecordBackup(_Input, frozen=True):
+    """A site has reported a file that leads to the weights of `step`."""
+
+    step: int
+    weights_hash: bytes
+    backup: Backup
+
+
 class StartWitnessRound(_Input, frozen=True):
-    """`call_id` exceeds that of every earlier round, and no earlier process used it."""
+    """`call_id` exceeds that of every earlier round, and no earlier process used it.
+
+    It does nothing unless `backups.may_witness` allows the round.
+    """
 
     call_id: int
     committed: Chain
@@ -198,6 +210,7 @@ Input = (
     | AcknowledgeSaves
     | OpenBallot
     | LearnWitnessed
+    | RecordBackup
     | StartWitnessRound
     | RequestReplacement
     | ProposeReplacement

@@ -61,7 +61,7 @@ def commit_chain(ready: Ready, committed: Chain) -> None:
     if anchor.rank <= state.anchor.rank:
         return
     if anchor.generation != state.anchor.generation:
-        ready.update_state(witness=WitnessState(committed, committed), unwitnessed=())
+        ready.update_state(witness=WitnessState(committed, committed), unwitnessed=(), backups={})
     elif anchor.configuration != state.anchor.configuration:
         _abandon_records(ready, anchor)
     if anchor.rank[:2] != state.anchor.rank[:2]:

@@ -3,6 +3,7 @@
 from typing import assert_never
 
 from parallax_walk.protocol import (
+    backups,
     election,
     holder,
     inputs,
@@ -18,7 +19,8 @@ from parallax_walk.protocol import (
 )
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.outputs import Ready
-from parallax_walk.protocol.state import ReplicaState
+from parallax_walk.protocol.records import Holder
+from parallax_walk.protocol.state import Backup, ReplicaState
 
 
 def apply_input(state: ReplicaState, event: inputs.Input, environment: Environment) -> Ready:
@@ -50,7 +52,9 @@ def apply_input(state: ReplicaState, event: inputs.Input, environment: Environme
         case inputs.LearnWitnessed(chain):
             learning.learn_witnessed(ready, environment, chain)
         case inputs.StartWitnessRound(call_id, committed, keeper_count):
-            witnessing.start_round(ready, call_id, committed, keeper_count)
+            witnessing.start_round(ready, environment, call_id, committed, keeper_count)
+        case inputs.RecordBackup(step, weights_hash, backup):
+            backups.record_backup(ready, step, weights_hash, backup)
         case inputs.InstallManifest(generation, recovery):
             learning.install_manifest(ready, generation, recovery)
         case inputs.ReportFork(fork):
@@ -109,6 +113,10 @@ def _receive_message(
             witnessing.receive_confirmation_request(ready, origin, message)
         case messages.Confirmation():
             witnessing.receive_confirmation(ready, environment, message)
+        case messages.BackupSummary(step, weights_hash, holders):
+            backups.record_backup(ready, step, weights_hash, Backup(None, holders))
+        case messages.BackupsRevoked(boot_id):
+            backups.revoke_backups(ready, Holder(origin, boot_id))
         case messages.ReplacementRequest():
             replacement.receive_request(ready, environment, origin, message)
         case messages.ReplacementReply():

@@ -8,7 +8,14 @@ from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal, TermId
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.inventory import Inventory
-from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Committee, LedgerRow, Rank
+from parallax_walk.protocol.records import (
+    INITIAL_BALLOT,
+    Ballot,
+    Committee,
+    Holder,
+    LedgerRow,
+    Rank,
+)
 from parallax_walk.protocol.reports import SiteReport
 
 
@@ -121,6 +128,20 @@ class Confirmation(Message, frozen=True, tag=64):
     configuration: Ballot
 
 
+class BackupSummary(Message, frozen=True, tag=110):
+    """The receipts of `holders` show that their disks together rebuild these weights."""
+
+    step: int
+    weights_hash: bytes
+    holders: frozenset[Holder]
+
+
+class BackupsRevoked(Message, frozen=True, tag=111):
+    """The sender's process `boot_id` has failed to read a file, which a receipt may have named."""
+
+    boot_id: int
+
+
 class ReplacementPhase(IntEnum):
     PRE_VOTE = 0
     PROMISE = 1
@@ -176,4 +197,6 @@ ProtocolMessage = (
     | Witnessed
     | ConfirmationRequest
     | Confirmation
+    | BackupSummary
+    | BackupsRevoked
 )

@@ -1,5 +1,6 @@
 """Counting the votes for a record, and acknowledging a received update as saved."""
 
+from parallax_walk.protocol.backups import has_full_log
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.forks import is_on_line
@@ -42,9 +43,16 @@ def receive_votes(ready: Ready, environment: Environment, origin: int, votes: Vo
             ready.immediate_outputs.append(AnnounceCommit(committed))
 
 
-def record_keepers(ready: Ready, kept: Record, keeper_count: int) -> None:
-    """Note the saves that the weights of `kept` cover, if enough disks have those."""
-    if keeper_count >= WEIGHT_COPY_COUNT and ready.state.pending_saves:
+def record_keepers(ready: Ready, environment: Environment, kept: Record, keeper_count: int) -> None:
+    """Note the saves that the weights of `kept` cover, if enough disks have those.
+
+    In a small consortium, no other disk stands in for the receiver's.
+    """
+    if (
+        keeper_count >= WEIGHT_COPY_COUNT
+        and ready.state.pending_saves
+        and not has_full_log(environment.get_membership().members)
+    ):
         saves = {
             record_hash: save._replace(kept_slot=kept.slot)
             for record_hash, save in ready.state.pending_saves.items()

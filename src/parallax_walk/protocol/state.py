@@ -41,6 +41,13 @@ class PendingSave(NamedTuple):
     kept_slot: int | None = None
 
 
+class Backup(NamedTuple):
+    """The disks of `holders` have a diff from `base_hash`, or else together all of its weights."""
+
+    base_hash: bytes | None
+    holders: frozenset[Holder]
+
+
 class Candidacy(msgspec.Struct, frozen=True):
     """A ballot of the open term in which this process has not proposed yet."""
 
@@ -131,6 +138,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
     last_call_id: int = 0
     rounds: Mapping[int, WitnessRound] = {}
     confirmations: Mapping[int, PendingConfirmation] = {}
+    # The reported backups by step and hash of the weights, oldest first. Not all of them count.
+    backups: Mapping[tuple[int, bytes], tuple[Backup, ...]] = {}
 
     # As an acceptor: the ballot in which it votes although the committee lacks its voter id.
     resumption: tuple[TermId, Ballot] | None = None

@@ -6,6 +6,7 @@ rounds does not depend on the number of records.
 
 from msgspec.structs import replace
 
+from parallax_walk.protocol.backups import may_witness, share_evidence
 from parallax_walk.protocol.chain import Chain, select_newest
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.learning import learn_unrequested_chain, set_witnessed
@@ -34,7 +35,12 @@ def merge_replies(first: WitnessReply, second: WitnessReply) -> WitnessReply:
     return WitnessReply(first.call_id, first.sites | second.sites)
 
 
-def start_round(ready: Ready, call_id: int, committed: Chain, keeper_count: int) -> None:
+def start_round(
+    ready: Ready, environment: Environment, call_id: int, committed: Chain, keeper_count: int
+) -> None:
+    if not may_witness(ready.state, environment, committed.anchor):
+        return
+    keeper_count = keeper_count if share_evidence(ready, environment, committed.anchor) else 0
     rounds = [*ready.state.rounds.items(), (call_id, WitnessRound(committed))]
     ready.update_state(last_call_id=call_id, rounds=dict(rounds[-MAX_OPEN_ROUND_COUNT:]))
     ready.immediate_outputs.append(CallMembers(WitnessRequest(call_id, committed, keeper_count)))
@@ -58,13 +64,13 @@ def receive_request(
             witness=replace(state.witness, acknowledged=committed),
             unwitnessed=(*state.unwitnessed, committed)[-MAX_OPEN_ROUND_COUNT:],
         )
-    record_keepers(ready, committed.anchor, request.keeper_count)
+    record_keepers(ready, environment, committed.anchor, request.keeper_count)
     sites = frozenset(() if state.identity.has_lost_state else [state.holder.site])
     ready.durable_outputs.append(AnswerCall(origin, WitnessReply(request.call_id, sites)))
 
 
 def receive_reply(ready: Ready, environment: Environment, reply: WitnessReply) -> None:
-    """A quorum ends the round and all earlier ones."""
+    """A quorum ends the round and all earlier ones. A backup may have been lost since its start."""
     state, call_id = ready.state, reply.call_id
     if call_id not in state.rounds:
         return
@@ -76,7 +82,8 @@ def receive_reply(ready: Ready, environment: Environment, reply: WitnessReply) -
         ready.update_state(rounds={**state.rounds, call_id: WitnessRound(committed, sites)})
         return
     ready.update_state(rounds={key: item for key, item in state.rounds.items() if key > call_id})
-    set_witnessed(ready, committed)
+    if may_witness(state, environment, committed.anchor):
+        set_witnessed(ready, committed)
     if ready.state.witness is not state.witness:
         others = environment.get_membership().reachable - {state.holder.site}
         ready.send_now(others, Witnessed(committed.anchor.election_id, committed.anchor.rank))

@@ -1,28 +1,31 @@
-"""Up to which step the sites outside the log can rebuild the weights, and closing their gaps.
+"""Collecting the receipts that `protocol.backups` needs, and asking for the missing backups.
 
-The author and the receiver of a diff store it, and tell the coordinator. If neither does, or both
-are log sites, the coordinator asks another site. See journal/diff-backups.md.
+The author and the receiver of a diff store it, and tell the coordinator. If no such receipt
+counts, or one stops counting, the coordinator asks another site. See journal/diff-backups.md.
 """
 
 import math
 from collections import deque
-from collections.abc import Set
+from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import islice
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import MAX_LAG_COUNT
 from parallax_walk.engine.log.diff_pool import DiffPool
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
-from parallax_walk.engine.log.recipients import has_log, list_log_sites
+from parallax_walk.engine.log.recipients import has_log, is_outpaced, list_log_sites
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
+from parallax_walk.protocol.backups import list_excluded_sites, needs_backups, trace_backups
+from parallax_walk.protocol.inputs import RecordBackup
 from parallax_walk.protocol.messages import Commit
-from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.records import Holder, Record
 from parallax_walk.protocol.saves import get_diff_hash
+from parallax_walk.protocol.state import Backup
 
 # The wait for a receipt, beside the time of the transfer. It doubles with each request.
 RECEIPT_TIMEOUT_S, MAX_BACKOFF_EXPONENT = 0.3, 4
@@ -30,26 +33,26 @@ RECEIPT_TIMEOUT_S, MAX_BACKOFF_EXPONENT = 0.3, 4
 MAX_DIFF_WAIT_S = 3.0
 # The oldest updates without a backup for which requests are sent at a time.
 MAX_REQUEST_COUNT = 64
-# The requests are spread over this many of the nearest sites.
+# The requests are spread over this many of the nearest sites. Further attempts go beyond them.
 BACKUP_SITE_COUNT = 4
 # Sites learn of a new coordinator from its first round. The old one forwards receipts this recent.
 FORWARDING_TIMEOUT_S = 3.0
+# Without a new certificate, the evidence is searched for gaps at most this often.
+SEARCH_INTERVAL_S = 0.05
+
+
+class _Update(NamedTuple):
+    parent: Record
+    record: Record
 
 
 @dataclass(slots=True)
-class _Update:
-    record: Record
-    # None if this site has missed it, or the update has no staged diff.
-    parent: Record | None
-    committed_at: float
+class _Gap:
+    """A step for which no backup counts."""
+
+    opened_at: float
     waiting_since: float
     request_count: int = 0
-
-
-class _Receipt(NamedTuple):
-    step: int
-    base_hash: bytes | None
-    sites: set[int]
 
 
 class BackupTracker:
@@ -59,38 +62,23 @@ class BackupTracker:
         self._context = context
         self._replica = replica
         self._pool = pool
-        # Every site can derive the weights of step 0.
-        self._backed_up_step = 0
-        # The committed updates after that, by step.
+        # By step, oldest first: the recent committed updates with a staged diff and a known
+        # parent, and the hashes of the recent weights.
         self._updates: dict[int, _Update] = {}
-        # The newest that have a backup. They need another if its site joins the log.
-        self._covered: deque[_Update] = deque(maxlen=MAX_REQUEST_COUNT)
-        # By the hash of their weights, oldest first. A receipt can precede the commit.
-        self._receipts: dict[bytes, _Receipt] = {}
+        self._hashes: dict[int, bytes] = {}
+        # By step, newest first.
+        self._gaps: dict[int, _Gap] = {}
+        self._searched_at = -math.inf
+        # The steps of the anchor's line whose weights had backups at the last search.
+        self.backed_up_steps = range(0)
         # The receipts that came from their own sites, each with its time of arrival.
         self._unforwarded: deque[tuple[float, BackupStored]] = deque(maxlen=MAX_LAG_COUNT)
-        self._last_record, self._coordinating_since = replica.anchor, math.inf
-        # The step at which a site joined the log, until another has stored weights from then on.
-        self._joined_at_step: int | None = None
-        # The acceptors that left last, each with the step up to which no backup relies on it.
-        self._left_at_steps: dict[int | None, int] = {}
+        self._last_record, self._is_coordinator = replica.anchor, False
         self._weights_requested_at, self._weights_request_count = -math.inf, 0
+        self._weights_site: int | None = None
+        self.on_receipt: Callable[[], None] = lambda: None
         replica.add_commit_listener(self._record_commits)
         context.network.subscribe(BackupStored, self._receive_receipt)
-
-    def has_backup(self, record: Record) -> bool:
-        """Return whether the committed `record` survives the loss of every log site's disk."""
-        members, chain = self._context.topology.static_view.members, self._replica.latest.chain
-        return record.step <= self._backed_up_step or members <= list_log_sites(chain)
-
-    def can_create_backup(self) -> bool:
-        chain, durable = self._replica.latest.chain, self._context.topology.get_view().durable
-        return has_log(self._context, chain) and not durable <= list_log_sites(chain)
-
-    def record_backup(self, record: Record) -> None:
-        """Note that the coordinator of a witness round has found a backup of `record`."""
-        if record.rank[:2] == self._replica.anchor.rank[:2]:
-            self._advance_step(record.step)
 
     @property
     def has_unforwarded_receipts(self) -> bool:
@@ -101,189 +89,169 @@ class BackupTracker:
         if coordinator == self._context.site:
             return
         min_time = self._context.get_time() - FORWARDING_TIMEOUT_S
-        self._coordinating_since = math.inf
+        self._is_coordinator = False
         while self._unforwarded:
             received_at, receipt = self._unforwarded.popleft()
             if received_at > min_time:
                 self._context.network.send(coordinator, receipt)
 
     def request_backups(self, is_coordinator: bool) -> None:
-        """A new coordinator first waits for the receipts that the sites repeat to it."""
-        now = self._context.get_time()
-        self._coordinating_since = (
-            min(self._coordinating_since, now) if is_coordinator else math.inf
-        )
-        if not is_coordinator:
+        """Ask for at most MAX_REQUEST_COUNT diffs and one set of weights, at growing intervals."""
+        replica, now = self._replica, self._context.get_time()
+        was_coordinator, self._is_coordinator = self._is_coordinator, is_coordinator
+        is_needed = is_coordinator and needs_backups(replica.state, replica.environment)
+        if not (is_needed and was_coordinator):
+            # A new coordinator first waits for the receipts that the sites repeat to it.
+            self._gaps, self.backed_up_steps = {}, range(0)
+        if not is_needed or now - self._searched_at < SEARCH_INTERVAL_S:
             return
-        if self._joined_at_step is not None and self.can_create_backup():
-            self._request_weights()
-        if self.has_backup(self._replica.anchor) or not self.can_create_backup():
+        self._searched_at, are_diffs_enough = now, self._search_gaps()
+        if not self._gaps:
+            self._weights_requested_at, self._weights_request_count = -math.inf, 0
             return
-        first = next(iter(self._updates.values()), None)
-        waited_s = now - max(first.committed_at, self._coordinating_since) if first else math.inf
-        if waited_s > (MAX_DIFF_WAIT_S if first and first.parent else RECEIPT_TIMEOUT_S):
-            self._request_weights()
-        updates, stored = self._updates.values(), self._receipts
-        missing = (x for x in updates if x.record.weights_hash not in stored)
-        for update in islice(missing, MAX_REQUEST_COUNT):
-            if update.parent is not None:
-                self._request_diff(update, update.parent)
+        if not (sites := self._list_outside_sites()):
+            return
+        waited_s = now - self._gaps[min(self._gaps)].opened_at
+        if waited_s > (MAX_DIFF_WAIT_S if are_diffs_enough else RECEIPT_TIMEOUT_S):
+            self._request_weights(sites)
+        else:
+            self._weights_requested_at, self._weights_request_count = -math.inf, 0
+        min_step = 0 if are_diffs_enough else replica.state.witnessed.step
+        steps = [step for step in reversed(self._gaps) if step > min_step and step in self._updates]
+        for step in steps[:MAX_REQUEST_COUNT]:
+            self._request_diff(self._updates[step], self._gaps[step], sites)
 
-    def _request_diff(self, update: _Update, parent: Record) -> None:
-        context, record, now = self._context, update.record, self._context.get_time()
-        sites = {
-            record.author,
-            *(record.next_holder or ())[:1],
-        } & context.topology.get_view().durable
-        sites -= list_log_sites(self._replica.latest.chain)
+    def _search_gaps(self) -> bool:
+        """Update `_gaps`, and return whether diffs close them at less cost than all weights."""
+        replica, now = self._replica, self._context.get_time()
+        state, old_gaps = replica.state, self._gaps
+        self._gaps, self.backed_up_steps, reopened_size = {}, range(0), 0
+        for step, backups in trace_backups(state, replica.environment, state.anchor, self._hashes):
+            if any(item.base_hash is None for item in backups):
+                self.backed_up_steps = range(step, min(self._gaps, default=state.anchor.step + 1))
+                return self._gaps.keys() <= self._updates.keys()
+            if backups:
+                continue
+            self._gaps[step] = old_gaps.get(step) or _Gap(now, now)
+            if step <= state.witnessed.step:
+                update = self._updates.get(step)
+                if update is None or not self._pool.can_serve_diff(update.record):
+                    return False
+                if (
+                    reopened_size := reopened_size + update.record.diff_size
+                ) > self._context.snapshot_size:
+                    return False
+        # The base of the oldest diff has no receipt.
+        if backups:
+            self._gaps[step - 1] = old_gaps.get(step - 1) or _Gap(now, now)
+        return False
+
+    def _request_diff(self, update: _Update, gap: _Gap, outside_sites: set[int]) -> None:
+        context, (parent, record), now = self._context, update, self._context.get_time()
+        # The author and the receiver of a witnessed update have long sent their receipts.
+        is_new = record.step > self._replica.state.witnessed.step
+        sites = (
+            {record.author, *(record.next_holder or ())[:1]} & outside_sites if is_new else set()
+        )
         timeout_s = RECEIPT_TIMEOUT_S + 2 * record.diff_size / context.network.slowest_bytes_per_s
-        timeout_s *= 2 ** min(max(0, update.request_count - 1), MAX_BACKOFF_EXPONENT)
-        if (sites or update.request_count) and now - update.waiting_since < timeout_s:
+        timeout_s *= 2 ** min(max(0, gap.request_count - 1), MAX_BACKOFF_EXPONENT)
+        if (sites or gap.request_count) and now - gap.waiting_since < timeout_s:
             return
         # The first request finds a receipt that was lost, or that went to another coordinator.
-        if update.request_count or not sites:
-            sites = {self._choose_site(record.step + update.request_count)}
+        if gap.request_count or not sites:
+            sites = {self._choose_site(outside_sites, record.step, gap.request_count)}
             diff_hash = get_diff_hash(record) or b""
             if diff := self._pool.get_diff(diff_hash):
                 priorities = dict.fromkeys(sites, ACCEPTOR_PRIORITY)
                 self._pool.send_diff(diff_hash, diff.blob, priorities, needs_receipt=False)
         context.network.multicast(sites, DiffBackupRequest(parent, record, record.hash))
-        update.waiting_since, update.request_count = now, update.request_count + 1
+        gap.waiting_since, gap.request_count = now, gap.request_count + 1
 
     def _request_rows(self, records: list[Record]) -> None:
         """Copy the rows that only log sites have, and that no request for a diff carries."""
         log_sites, send = list_log_sites(self._replica.latest.chain), self._context.network.send
         for record in records:
-            if record.closes_term and record is records[-1] and self.can_create_backup():
-                send(self._choose_site(record.slot), Commit(self._replica.committed))
+            message: Commit | DiffBackupRequest
+            if record.closes_term and record is records[-1]:
+                message = Commit(self._replica.committed)
             elif (
                 get_diff_hash(record) is None
                 and {record.author, *(record.next_holder or ())[:1]} <= log_sites
-                and self.can_create_backup()
             ):
-                send(self._choose_site(record.slot), DiffBackupRequest(None, record, record.hash))
+                message = DiffBackupRequest(None, record, record.hash)
+            else:
+                continue
+            if sites := self._list_outside_sites():
+                send(self._choose_site(sites, record.slot), message)
 
-    def _request_weights(self) -> None:
+    def _request_weights(self, outside_sites: set[int]) -> None:
         context, now, count = self._context, self._context.get_time(), self._weights_request_count
         download_s = context.snapshot_size / context.network.slowest_bytes_per_s
         timeout_s = (RECEIPT_TIMEOUT_S + download_s) * 2 ** min(count, MAX_BACKOFF_EXPONENT)
-        if now - self._weights_requested_at >= timeout_s:
+        if now - self._weights_requested_at >= timeout_s or self._weights_site not in outside_sites:
             self._weights_requested_at, self._weights_request_count = now, count + 1
-            request = WeightsBackupRequest(self._replica.committed)
-            context.network.send(self._choose_site(count), request)
+            self._weights_site = site = self._choose_site(outside_sites, 0, count)
+            context.network.send(site, WeightsBackupRequest(self._replica.committed))
+            context.log_event(events.BackupRequested(context.get_site_id(site), min(self._gaps)))
 
-    def _choose_site(self, index: int) -> int:
-        """Return one of the nearest sites outside the log, preferring those without a fault."""
-        context = self._context
-        sites = context.topology.get_view().durable - list_log_sites(self._replica.latest.chain)
-        # An acceptor that has just left is often the next learner.
-        others = sites.difference(self._left_at_steps)
-        healthy = [site for site in others if not context.topology.is_impaired(site)]
-        size = context.snapshot_size
-        nearest = sorted(healthy or sites, key=lambda x: (context.network.get_cost_s(x, size), x))
-        return nearest[index % min(len(nearest), BACKUP_SITE_COUNT)]
+    def _list_outside_sites(self) -> set[int]:
+        """Return the sites whose backups count, if possible without those about to join the log."""
+        replica, durable = self._replica, self._context.topology.get_view().durable
+        sites = set(
+            durable - list_excluded_sites(replica.state, replica.environment, replica.anchor)
+        )
+        return sites - list_log_sites(replica.latest.chain) or sites
+
+    def _choose_site(self, sites: set[int], index: int, attempt: int = 0) -> int:
+        """Return one of the nearest `sites`. Impaired and slow ones come after all others."""
+        context, chain, size = (
+            self._context,
+            self._replica.latest.chain,
+            self._context.snapshot_size,
+        )
+        ranked = sorted(sites, key=lambda site: (context.network.get_cost_s(site, size), site))
+        slow = [
+            x for x in ranked if context.topology.is_impaired(x) or is_outpaced(context, chain, x)
+        ]
+        healthy = [site for site in ranked if site not in slow]
+        if attempt < BACKUP_SITE_COUNT:
+            nearest = (healthy or slow)[:BACKUP_SITE_COUNT]
+            return nearest[(index + attempt) % len(nearest)]
+        return [*healthy, *slow][attempt % len(ranked)]
 
     def _record_commits(self, records: list[Record]) -> None:
         parent, self._last_record = self._last_record, records[-1]
-        last = records[-1]
-        # A site takes its backups into the log. A new acceptor displaces a disk with the weights,
-        # so saves need not wait for the next backup. A new learner may displace none.
-        joined = {*dict(last.child_acceptors), last.learner} - {None, parent.learner}
-        joined.difference_update(dict(parent.child_acceptors))
-        if joined and last.step and has_log(self._context, self._replica.latest.chain):
-            self._joined_at_step, self._weights_request_count = last.step, 0
-        # A replacement or a recovery can abandon updates, and follow the loss of any disk.
-        if parent.rank[:2] != last.rank[:2]:
-            self._updates.clear()
-            self._covered.clear()
-            self._receipts.clear()
-            self._unforwarded.clear()
-            self._left_at_steps.clear()
-        elif left := dict(parent.child_acceptors).keys() - dict(last.child_acceptors):
-            self._left_at_steps = dict.fromkeys(left, min(self._backed_up_step, parent.step))
-        chain = self._replica.latest.chain
-        if parent.rank[:2] != last.rank[:2] or last.learner in joined:
-            self._reopen_updates(
-                self._left_at_steps.pop(last.learner, 0), list_log_sites(chain) | joined
-            )
-        if self._coordinating_since < math.inf and self._context.site in dict(last.acceptors):
+        last, chain = records[-1], self._replica.latest.chain
+        is_logged = has_log(self._context, chain)
+        if is_logged and self._is_coordinator and self._context.site in dict(last.acceptors):
             self._request_rows(records)
-        if self._context.site not in list_log_sites(chain) or not has_log(self._context, chain):
-            self._updates.clear()
+        is_log_site = is_logged and self._context.site in list_log_sites(chain)
+        # A replacement or a recovery can abandon updates, and use their steps again.
+        if parent.rank[:2] != last.rank[:2] or not is_log_site:
+            self._updates, self._hashes, self._gaps = {}, {}, {}
+        if not is_log_site:
             return
         for record in records:
-            if record.step > self._backed_up_step and record.step not in self._updates:
-                is_diff = record.parent_hash == parent.hash and get_diff_hash(record) is not None
-                now = self._context.get_time()
-                self._updates[record.step] = _Update(record, parent if is_diff else None, now, now)
+            self._hashes[record.step] = record.weights_hash
+            if record.parent_hash == parent.hash and get_diff_hash(record) is not None:
+                self._updates[record.step] = _Update(parent, record)
             parent = record
-        while len(self._updates) > MAX_LAG_COUNT:
-            del self._updates[next(iter(self._updates))]
-        self._advance_step(0)
-
-    def _reopen_updates(self, valid_step: int, log_sites: Set[int | None]) -> None:
-        """Disregard the receipts that only `log_sites` gave for the updates after `valid_step`."""
-        self._backed_up_step, now = min(self._backed_up_step, valid_step), self._context.get_time()
-        self._receipts = {k: x for k, x in self._receipts.items() if not x.sites <= log_sites}
-        complete_steps = (x.step for x in self._receipts.values() if x.base_hash is None)
-        min_step = max([self._backed_up_step, *complete_steps])
-        reopened = {
-            x.record.step: _Update(x.record, x.parent, now, now)
-            for x in self._covered
-            if x.record.step > min_step
-        }
-        self._updates = reopened | self._updates
-        self._covered.clear()
+        for known in (self._updates, self._hashes):
+            while len(known) > MAX_LAG_COUNT:
+                del known[next(iter(known))]
+        self._searched_at = -math.inf
 
     def _receive_receipt(self, origin: int, receipt: BackupStored) -> None:
-        if receipt.site is None:
-            self._unforwarded.append((self._context.get_time(), replace(receipt, site=origin)))
-            if self._coordinating_since == math.inf:
-                self._context.request_poll()
-        else:
-            origin = receipt.site
-        if origin in list_log_sites(self._replica.latest.chain):
+        site = origin if receipt.site is None else receipt.site
+        if (advertisement := self._context.topology.advertisements.get(site)) is None:
             return
-        step, known = self._backed_up_step, self._receipts.get(receipt.weights_hash)
-        if known is not None and (known.step, known.base_hash) == (receipt.step, receipt.base_hash):
-            known.sites.add(origin)
-        elif known is None or known.base_hash is not None:
-            item = _Receipt(receipt.step, receipt.base_hash, {origin})
-            self._receipts[receipt.weights_hash] = item
-        if len(self._receipts) > 2 * MAX_LAG_COUNT:
-            del self._receipts[next(iter(self._receipts))]
-        if receipt.base_hash is None and receipt.step >= (self._joined_at_step or 0):
-            self._joined_at_step = None
-        update = self._updates.get(receipt.step)
-        record = update.record if update else self._replica.anchor
-        is_complete = receipt.base_hash is None and record.weights_hash == receipt.weights_hash
-        self._advance_step(record.step if is_complete else 0)
-        if step != self._backed_up_step:
-            self._context.request_poll()
-
-    def _advance_step(self, min_step: int) -> None:
-        self._set_step(min_step)
-        while update := next(iter(self._updates.values()), None):
-            if not self._has_receipts(update.record):
-                return
-            self._set_step(update.record.step)
-            self._covered.append(self._updates.pop(update.record.step))
-            if self._joined_at_step is None:
-                self._weights_request_count = 0
-
-    def _set_step(self, step: int) -> None:
-        """The first backup after a reset relies on no site that has joined the log."""
-        if not self._backed_up_step and step >= (self._joined_at_step or math.inf):
-            self._joined_at_step = None
-        self._backed_up_step = max(self._backed_up_step, step)
-
-    def _has_receipts(self, record: Record) -> bool:
-        """Follow the bases of the diffs, since a certificate can overtake the records before it."""
-        weights_hash: bytes | None = record.weights_hash
-        for step in range(record.step, self._backed_up_step, -1):
-            if weights_hash is None:
-                break
-            if (receipt := self._receipts.get(weights_hash)) is None or receipt.step != step:
-                return False
-            weights_hash = receipt.base_hash
-        return True
+        # Release 0.6.0 does not name its process.
+        boot_id = advertisement.boot_id if receipt.boot_id is None else receipt.boot_id
+        if receipt.site is None:
+            forwarded = replace(receipt, site=site, boot_id=boot_id)
+            self._unforwarded.append((self._context.get_time(), forwarded))
+            if not self._is_coordinator:
+                self._context.request_poll()
+        backup = Backup(receipt.base_hash, frozenset([Holder(site, boot_id)]))
+        self._replica.apply_input(RecordBackup(receipt.step, receipt.weights_hash, backup))
+        self.on_receipt()

@@ -12,15 +12,16 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import MIN_CHECKPOINT_INTERVAL, DiffLog
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
-from parallax_walk.engine.log.recipients import has_full_log, has_log, list_log_sites
+from parallax_walk.engine.log.recipients import has_log, list_log_sites
 from parallax_walk.engine.log.weight_target import WeightTarget
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, LEDGER_PRIORITY
+from parallax_walk.protocol.backups import needs_backups
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.forks import is_on_line
 from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
-from parallax_walk.protocol.inventory import create_label
-from parallax_walk.protocol.messages import Commit
+from parallax_walk.protocol.inventory import Provenance, create_label
+from parallax_walk.protocol.messages import BackupsRevoked
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.saves import get_diff_hash
 
@@ -33,6 +34,8 @@ MAX_UNCONFIRMED_COUNT, RECEIPT_LIFETIME_S = 32, 60.0
 # The receiver of every such update after a version stores complete weights. A lost diff then costs
 # at most this many updates, and each save gains a disk at this interval.
 SNAPSHOT_INTERVAL = 128
+# After a failed read, a site revokes its receipts this often, since a message can be lost.
+REVOCATION_COUNT, REVOCATION_INTERVAL_S = 3, 2.0
 
 
 class BackupWriter:
@@ -62,14 +65,18 @@ class BackupWriter:
         # The records whose receipts no round has confirmed, and where and when those were sent.
         self._unconfirmed: deque[Record] = deque(maxlen=MAX_UNCONFIRMED_COUNT)
         self._last_receipt: tuple[int | None, float] = None, -math.inf
+        # The sender of the last request. It may be the coordinator only in its own view.
+        self._requester: int | None = None
+        self._reported_hash, self._read_failure_count = b"", 0
+        self._revoked_at, self._pending_revocation_count = -math.inf, 0
         replica.add_witness_listener(self._store_rows)
         replica.add_commit_listener(self._report_former_log)
         context.network.subscribe(DiffBackupRequest, self._receive_diff_request)
         context.network.subscribe(WeightsBackupRequest, self._receive_weights_request)
 
     def poll(self) -> None:
-        needs_own_weights = self._log.is_following and has_full_log(self._context)
-        self._replica.environment.needs_own_weights = needs_own_weights
+        self._report_snapshot()
+        self._revoke_receipts()
         self._add_own_records()
         if self._unconfirmed:
             self._repeat_receipts()
@@ -77,7 +84,7 @@ class BackupWriter:
         for record, deadline in list(self._deadlines.items()):
             if self._log.is_logged(record):
                 del self._deadlines[record]
-                self._send_receipt(record)
+                self._send_receipt(record, is_requested=record in self._requested_records)
                 self._unconfirmed.append(record)
             elif now > deadline:
                 del self._deadlines[record]
@@ -89,7 +96,7 @@ class BackupWriter:
         if now < self._requested_until:
             if stored := self._store_snapshot(target, self._replica.committed):
                 self._requested_until = -math.inf
-                self._send_receipt(stored)
+                self._send_receipt(stored, is_requested=True)
         else:
             target.committed = None
         if self._replica.state.witnessed.step >= self._snapshot_step or (
@@ -160,13 +167,35 @@ class BackupWriter:
         site = self._context.site
         for record in records:
             has_left = record.closes_term and site not in dict(record.child_acceptors)
-            if has_left and site in dict(record.acceptors) and self._log.is_following:
-                coordinator = self._coordinator.find_coordinator()
-                if coordinator is not None and self._weights.is_stored(record.weights_hash):
-                    # The receipt of a log site counts only after the commit that removes it.
-                    self._context.network.send(coordinator, Commit(self._replica.committed))
-                    message = BackupStored(record.step, record.weights_hash, None)
-                    self._context.network.send(coordinator, message)
+            has_log_files = self._log.is_following and self._weights.is_stored(record.weights_hash)
+            if has_left and site in dict(record.acceptors) and has_log_files:
+                self._report_file(record.step, record.weights_hash, None)
+
+    def _report_snapshot(self) -> None:
+        """After a version or other complete weights, no save depends on the older diffs."""
+        replica, files = self._replica, self._weights.files
+        if (weights_hash := files.last_snapshot_hash) == self._reported_hash:
+            return
+        self._reported_hash = weights_hash
+        if (
+            needs_backups(replica.state, replica.environment)
+            and not self._log.is_following
+            and files.is_verified(weights_hash)
+            and (label := files.get_label(weights_hash)) is not None
+            and label.provenance is Provenance.COMMITTED
+        ):
+            self._report_file(label.step, weights_hash, None)
+
+    def _revoke_receipts(self) -> None:
+        context, replica, now = self._context, self._replica, self._context.get_time()
+        if (count := self._weights.files.read_failure_count) != self._read_failure_count:
+            self._read_failure_count, self._pending_revocation_count = count, REVOCATION_COUNT
+        if self._pending_revocation_count and now - self._revoked_at >= REVOCATION_INTERVAL_S:
+            self._revoked_at = now
+            self._pending_revocation_count -= 1
+            if needs_backups(replica.state, replica.environment):
+                message = BackupsRevoked(context.holder.boot_id)
+                context.network.multicast(list_log_sites(replica.latest.chain), message)
 
     def _store_rows(self, witnessed: list[Record]) -> None:
         """A record enters the ledger only once it is shown to be final."""
@@ -179,7 +208,7 @@ class BackupWriter:
     def _repeat_receipts(self) -> None:
         """A new coordinator cannot ask for the receipts of records that it has missed."""
         records, (site, sent_at) = self._unconfirmed, self._last_receipt
-        while records and self._coordinator.has_backup(records[0]):
+        while records and records[0].rank <= self._replica.state.witnessed.rank:
             records.popleft()
         if self._context.get_time() - sent_at > RECEIPT_LIFETIME_S:
             records.clear()
@@ -187,17 +216,25 @@ class BackupWriter:
             for record in filter(self._log.is_logged, records):
                 self._send_receipt(record)
 
-    def _send_receipt(self, record: Record) -> None:
-        if (site := self._coordinator.find_coordinator()) is not None:
-            base_hash = self._weights.get_file_bases()[record.weights_hash]
-            message = BackupStored(record.step, record.weights_hash, base_hash)
-            self._context.network.send(site, message)
-            self._last_receipt = site, self._context.get_time()
+    def _send_receipt(self, record: Record, is_requested: bool = False) -> None:
+        base_hash = self._weights.get_file_bases()[record.weights_hash]
+        requester = self._requester if is_requested else None
+        self._report_file(record.step, record.weights_hash, base_hash, requester)
+        self._last_receipt = self._coordinator.find_coordinator(), self._context.get_time()
+
+    def _report_file(
+        self, step: int, weights_hash: bytes, base_hash: bytes | None, requester: int | None = None
+    ) -> None:
+        message = BackupStored(step, weights_hash, base_hash, boot_id=self._context.holder.boot_id)
+        for site in dict.fromkeys((self._coordinator.find_coordinator(), requester)):
+            if site is not None:
+                self._context.network.send(site, message)
 
     def _receive_diff_request(self, origin: int, request: DiffBackupRequest) -> None:
         parent, record = request.parent, request.record
         if record.hash != request.record_hash:
             return
+        self._requester = origin
         # The row at the end of a term needs its certificate.
         if not record.closes_term:
             self._requested_records.append(record)
@@ -208,6 +245,7 @@ class BackupWriter:
 
     def _receive_weights_request(self, origin: int, request: WeightsBackupRequest) -> None:
         if self._replica.learn_chain(request.committed):
+            self._requester = origin
             self._requested_until = self._context.get_time() + self._weights.get_stall_timeout_s()
             self._context.request_poll()
 

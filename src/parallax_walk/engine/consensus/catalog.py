@@ -171,14 +171,14 @@ class WeightCatalog:
         return [*self._initial_hashes, *newest, *versions, *backups]
 
     def _select_backups(self, labels: Sequence[WeightLabel], state: ReplicaState) -> list[bytes]:
-        """Return the newest witnessed weights on this disk, and the diffs that they lack."""
+        """Return the newest witnessed weights on this disk, and the later diffs and weights."""
         bases, anchor = self._weights.get_file_bases(), state.anchor
         witnessed = (x for x in labels if self._is_confirmed(x) and _is_before(x, state.witnessed))
         newest = max(witnessed, key=lambda item: item.step, default=None)
         return ([newest.weights_hash] if newest else []) + [
             item.weights_hash
             for item in labels
-            if bases[item.weights_hash]
+            if (bases[item.weights_hash] or self._is_confirmed(item))
             and item.step > (newest.step if newest else 0)
             and item.origin is not None
             and (item.step <= anchor.step or item.origin.recovery_id >= get_recovery_id(anchor))

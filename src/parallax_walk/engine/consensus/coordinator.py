@@ -1,6 +1,7 @@
 """Timing the witness rounds, and asking their coordinator for this process's confirmation."""
 
 import math
+from collections import deque
 from dataclasses import dataclass, field
 
 from parallax_walk.engine import timeouts
@@ -11,6 +12,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.lag import may_lack_log
 from parallax_walk.engine.log.recipients import has_log
 from parallax_walk.engine.messages import KeepWeights, WeightsKept
+from parallax_walk.protocol.backups import may_witness
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.inputs import StartWitnessRound
 from parallax_walk.protocol.messages import ConfirmationRequest, MemberRequest, WitnessRequest
@@ -21,6 +23,8 @@ from parallax_walk.protocol.state import get_remaining_lease_s
 # The first round after an election, a term or a wait that ended in a pass covers few updates or
 # none, so the next one follows sooner.
 TRANSITION_INTERVAL_SHARE = 0.25
+# While a round waits for backups, this many later certificates are kept, one from each interval.
+MAX_ALTERNATIVE_COUNT = 32
 
 
 @dataclass(slots=True)
@@ -46,8 +50,10 @@ class Coordinator:
     ) -> None:
         self._context = context
         self._replica = replica
-        self._backups, self.has_backup = backups, backups.has_backup
+        self._backups, backups.on_receipt = backups, self._start_round
         self._preparation: _Preparation | None = None
+        self._alternatives: deque[Chain] = deque(maxlen=MAX_ALTERNATIVE_COUNT)
+        self._sampled_at = -math.inf
         # The start and the weights of the last round that reached this site, from any coordinator.
         self._round_started_at, self._round_weights_hash = -math.inf, b""
         self._round_keeper_count = 0
@@ -98,11 +104,13 @@ class Coordinator:
             return
         if needs_lease:
             self._request_confirmation(coordinator)
-        self._backups.request_backups(coordinator == self._context.site)
-        if self._preparation is None and self._is_round_due(coordinator == self._context.site):
-            self._prepare_round()
-        if self._preparation is not None:
-            self._start_round(self._preparation)
+        is_coordinator = coordinator == self._context.site
+        self._backups.request_backups(is_coordinator)
+        if self._preparation is None and self._is_round_due(is_coordinator):
+            self._prepare_round(replica.committed)
+        self._start_round()
+        if self._preparation and self._context.get_time() >= self._preparation.deadline:
+            self._bypass_preparation(is_coordinator)
 
     def _request_confirmation(self, coordinator: int) -> None:
         context, replica, now = self._context, self._replica, self._context.get_time()
@@ -142,9 +150,8 @@ class Coordinator:
             context.host.clock.call_later(due_at - now, context.request_poll)
         return now >= due_at
 
-    def _prepare_round(self) -> None:
-        context, committed = self._context, self._replica.committed
-        record, sites = committed.anchor, set[int]()
+    def _prepare_round(self, committed: Chain) -> None:
+        context, record, sites = self._context, committed.anchor, set[int]()
         if record.weights_hash != self._round_weights_hash and record != context.witnessed:
             sites.update(site for site, _ in (*record.acceptors, *record.child_acceptors))
             if has_log(context, self._replica.latest.chain):
@@ -155,26 +162,54 @@ class Coordinator:
         deadline = context.get_time() + get_round_interval_s(context)
         self._preparation = _Preparation(committed, deadline, frozenset(sites))
 
-    def _start_round(self, preparation: _Preparation) -> None:
-        context = self._context
+    def _start_round(self) -> None:
+        """Keepers are awaited until the deadline, and backups for as long as it takes."""
+        context, replica, preparation = self._context, self._replica, self._preparation
+        if preparation is None:
+            return
+        committed, keeper_count = preparation.committed, len(preparation.keepers)
         possible_count = len(preparation.asked_sites & context.topology.get_view().durable)
-        has_copies = len(preparation.keepers) >= min(WEIGHT_COPY_COUNT, possible_count)
-        has_backup = self._backups.has_backup(preparation.committed.anchor)
-        awaits_backup = not has_backup and possible_count and self._backups.can_create_backup()
-        if (has_copies and not awaits_backup) or context.get_time() >= preparation.deadline:
+        has_copies = keeper_count >= min(WEIGHT_COPY_COUNT, possible_count)
+        is_due = has_copies or context.get_time() >= preparation.deadline
+        if is_due and may_witness(replica.state, replica.environment, committed.anchor):
             self._preparation = None
-            committed, keeper_count = preparation.committed, len(preparation.keepers)
+            self._alternatives.clear()
             if committed.anchor.weights_hash == self._round_weights_hash:
                 keeper_count = max(keeper_count, self._round_keeper_count)
-            self._replica.apply_input(
-                StartWitnessRound(context.create_id(), committed, keeper_count if has_backup else 0)
-            )
+            replica.apply_input(StartWitnessRound(context.create_id(), committed, keeper_count))
+
+    def _bypass_preparation(self, is_coordinator: bool) -> None:
+        """Turn to a later certificate that has backups, and renew the leases meanwhile.
+
+        Complete weights close a gap only for their own record and the later ones.
+        """
+        context, replica, alternatives = self._context, self._replica, self._alternatives
+        state, now = replica.state, context.get_time()
+        is_new = not alternatives or alternatives[-1] is not replica.committed
+        if is_new and now - self._sampled_at >= get_round_interval_s(context):
+            self._sampled_at = now
+            alternatives.append(replica.committed)
+        for committed in (replica.committed, *reversed(alternatives)):
+            record = committed.anchor
+            if (
+                record.rank[:2] == state.anchor.rank[:2]
+                and record.rank > state.witnessed.rank
+                and (record is state.anchor or record.step in self._backups.backed_up_steps)
+                and may_witness(state, replica.environment, record)
+            ):
+                self._prepare_round(committed)
+                self._start_round()
+                return
+        if state.witnessed.rank[:2] == state.anchor.rank[:2] and self._is_round_due(False):
+            replica.apply_input(StartWitnessRound(context.create_id(), replica.witnessed))
+        if not is_coordinator:
+            self._preparation = None
 
     def _receive_keeper(self, origin: int, message: WeightsKept) -> None:
         preparation = self._preparation
         if preparation and preparation.committed.anchor.weights_hash == message.weights_hash:
             preparation.keepers.add(origin)
-            self._start_round(preparation)
+            self._start_round()
 
     def _observe_request(self, caller: int, request: MemberRequest) -> None:
         if isinstance(request, WitnessRequest):
@@ -188,5 +223,3 @@ class Coordinator:
                 and record.rank > self._replica.state.witnessed.rank
             )
             self._round_election_id = record.election_id
-            if request.keeper_count:
-                self._backups.record_backup(record)

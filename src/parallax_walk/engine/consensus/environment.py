@@ -4,7 +4,9 @@ from collections.abc import Callable, Iterable
 
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.recipients import has_log
 from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.environment import Process
 from parallax_walk.protocol.inventory import Inventory
 from parallax_walk.protocol.records import MemberList
@@ -26,8 +28,6 @@ class SiteEnvironment:
         self.get_inventory = get_inventory
         self.max_protocol_level = context.upgrades.supported_levels.highest
         self.get_membership = context.topology.get_view
-        # Set while the site's own log will have the weights of each of its saves.
-        self.needs_own_weights = False
 
     @property
     def manifest_serial(self) -> int:
@@ -65,12 +65,15 @@ class SiteEnvironment:
     def verify_signature(self, public_key: bytes, signature: bytes, data: bytes) -> bool:
         return self._context.host.signer.verify_signature(public_key, signature, data)
 
+    def has_log(self, chain: Chain) -> bool:
+        return has_log(self._context, chain)
+
     def has_stored_weights(self, weights_hash: bytes) -> bool:
         is_blocked = weights_hash in self._weights.update_check.blocked_hashes
         return self._weights.is_stored(weights_hash) and not is_blocked
 
     def has_stored_diff(self, weights_hash: bytes) -> bool:
-        return self._weights.files.has_diff(weights_hash) and not self.needs_own_weights
+        return self._weights.files.has_diff(weights_hash)
 
     def list_detached_diffs(self) -> dict[bytes, bytes]:
         return self._weights.files.list_detached_diffs()

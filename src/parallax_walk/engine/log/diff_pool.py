@@ -14,6 +14,7 @@ from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, create_tree
 from parallax_walk.protocol.records import Record, compute_hash
+from parallax_walk.protocol.saves import get_diff_hash
 
 # Each of the two groups of diffs may take this much memory, plus that of two sets of weights.
 MEMORY_BUDGET_BYTES = 64 << 20
@@ -111,6 +112,10 @@ class DiffPool:
 
     def get_diff(self, diff_hash: bytes) -> PooledDiff | None:
         return self._logged.diffs.get(diff_hash) or self._waiting.diffs.get(diff_hash)
+
+    def can_serve_diff(self, record: Record) -> bool:
+        diff = self.get_diff(get_diff_hash(record) or b"")
+        return bool(diff or self._files.get_bases().get(record.weights_hash))
 
     def add_diff(self, diff_hash: bytes, blob: bytes, receipt_site: int | None = None) -> None:
         """Check `blob`, which has `diff_hash`, and then send a receipt to `receipt_site`."""

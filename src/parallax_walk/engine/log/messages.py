@@ -64,6 +64,8 @@ class BackupStored(Message, frozen=True, tag=77):
     base_hash: bytes | None
     # Set by a site that forwards the receipt of `site` to the coordinator.
     site: int | None = None
+    # The process that has the file. The receipt counts only while it runs.
+    boot_id: int | None = None
 
 
 class StoredDiffRequest(Message, frozen=True, tag=78):

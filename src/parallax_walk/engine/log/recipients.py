@@ -4,6 +4,7 @@ import math
 
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.pacing import get_pace
+from parallax_walk.protocol import backups
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.saves import get_diff_hash
@@ -13,8 +14,6 @@ MAX_LINK_SHARE = 0.75
 SPARE_TIMEOUT_S = 1.0
 # Unless they are paced, updates follow each other within this many times the planned interval.
 MAX_INTERVAL_RATIO = 4
-# In a consortium up to this size, one fault can take every disk but a receiver's.
-MAX_FULL_LOG_MEMBER_COUNT = 16
 
 
 def has_log(context: Context, chain: Chain) -> bool:
@@ -37,7 +36,7 @@ def list_log_sites(chain: Chain) -> set[int]:
 
 def has_full_log(context: Context) -> bool:
     """Return whether every member keeps the log under lookahead."""
-    return len(context.topology.static_view.members) <= MAX_FULL_LOG_MEMBER_COUNT
+    return backups.has_full_log(context.topology.static_view.members)
 
 
 def list_follower_sites(context: Context, chain: Chain) -> set[int]:
@@ -76,7 +75,7 @@ def is_spare_acceptor(context: Context, chain: Chain, site: int) -> bool:
     if site not in view.reachable or site not in known:
         return False
     is_lagging = known[site].is_lagging and has_log(context, chain)
-    if not (is_lagging or _is_outpaced(context, chain, site)):
+    if not (is_lagging or is_outpaced(context, chain, site)):
         return False
     faster_voters = [
         voter
@@ -88,7 +87,7 @@ def is_spare_acceptor(context: Context, chain: Chain, site: int) -> bool:
     return all(has_quorum(record, faster_voters) for record in (chain.anchor, chain.tail))
 
 
-def _is_outpaced(context: Context, chain: Chain, site: int) -> bool:
+def is_outpaced(context: Context, chain: Chain, site: int) -> bool:
     """Return whether the diffs would fill the declared links of `site`."""
     min_interval_s = chain.tail.diff_size / context.network.get_path_rate(site) / MAX_LINK_SHARE
     return (

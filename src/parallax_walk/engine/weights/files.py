@@ -61,6 +61,8 @@ class WeightFiles:
         self.on_files_found: Callable[[list[str]], None] = lambda names: None
         # Set once the walk has gone beyond the files that were on the disk at the start.
         self.are_initial_files_obsolete = False
+        # The weights of the last snapshot that was written, and the files that failed to be read.
+        self.last_snapshot_hash, self.read_failure_count = b"", 0
         # Versions written or read back by this process.
         self._verified: set[bytes] = set()
         # The files that fail to be read, each with the time of its first failure.
@@ -249,8 +251,18 @@ class WeightFiles:
         self, hashes: Iterable[bytes], callback: Callable[[list[bytes] | ParallaxError], None]
     ) -> None:
         """Read the files of `hashes`, which are in `get_bases`, without decoding them."""
-        names, store = [self._names[item] for item in hashes], self._host.disk.store
-        self._context.disk.run_read(lambda: [store.read_blob(name) for name in names], callback)
+        files, blobs = [(item, self._names[item]) for item in hashes], list[bytes]()
+
+        def read_files() -> list[bytes]:
+            blobs.extend(self._host.disk.store.read_blob(name) for _, name in files)
+            return blobs
+
+        def finish_read(result: list[bytes] | ParallaxError) -> None:
+            if isinstance(result, ParallaxError) and len(blobs) < len(files):
+                self._record_read_failure(*files[len(blobs)], result)
+            callback(result)
+
+        self._context.disk.run_read(read_files, finish_read)
 
     def collect_garbage(self, get_pinned_hashes: Callable[[], Iterable[bytes]]) -> None:
         """Delete the files that no pinned version depends on."""
@@ -294,6 +306,7 @@ class WeightFiles:
         if isinstance(error, DiskBusyError) or not self._is_indexed(name):
             return
         self._context.log_event(events.WeightsUnreadable(cause=str(error)))
+        self.read_failure_count += 1
         if isinstance(error, CorruptDataError | MissingBlobError):
             self._remove_from_index(weights_hash)
             for duplicate, (item, _) in self._duplicates.items():
@@ -415,6 +428,7 @@ class WeightFiles:
                 self._write_error = None
                 self._add_to_index(name, weights_hash, base_hash)
                 self._verified.add(weights_hash)
+                self.last_snapshot_hash = self.last_snapshot_hash if base_hash else weights_hash
                 self._unreadable_since.pop(weights_hash, None)
                 if self._unusable or (base_hash is not None and base_hash not in self):
                     self._update_unusable()

@@ -1,0 +1,168 @@
+"""The disks outside the log rebuild the witnessed weights, also after one of them is lost."""
+
+from collections import defaultdict
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.engine.consensus.backup_tracker import BACKUP_SITE_COUNT
+from parallax_walk.engine.log.messages import BackupStored, WeightsBackupRequest
+from parallax_walk.engine.messages import WeightsRequest
+from parallax_walk.engine.visits import committee
+from parallax_walk.overlay.router import PUBLICATION_PRIORITY
+from parallax_walk.storage.layout import parse_blob_name
+from tests.engine.test_diff_log import Traffic, create_simulation, list_keepers
+
+# That of docs/protocol.md, for links on which a download takes no time.
+REPAIR_TIME_S = 15
+
+
+def list_outside_sites(simulation):
+    record, sites = simulation.checker.history.witnessed, simulation.manifest.sites
+    log_sites = {*dict(record.child_acceptors), record.learner}
+    return [site for site in simulation.list_others(log_sites) if not sites[site].removed]
+
+
+def is_backed_up(simulation, lost_site=None):
+    children = defaultdict(list)
+    for site in set(list_outside_sites(simulation)) - {lost_site}:
+        for name in simulation.machines[site].disk.get_synced_blobs():
+            weights_hash, base_hash = parse_blob_name(name)
+            children[base_hash].append(weights_hash)
+    hashes = [simulation.manifest.genesis.weights_hash, *children.pop(None, ())]
+    for weights_hash in hashes:
+        hashes += children.pop(weights_hash, ())
+    return simulation.checker.history.witnessed.weights_hash in hashes
+
+
+def find_sole_backup(simulation):
+    def list_sites():
+        return [x for x in list_outside_sites(simulation) if not is_backed_up(simulation, x)]
+
+    assert simulation.loop.run_until(list_sites, 10)
+    return list_sites()[0]
+
+
+def list_unprotected_saves(simulation, save_count, lost_site=None):
+    steps = []
+
+    def check_save(now, site, event, fields):
+        if event == "saved" and not is_backed_up(simulation, lost_site):
+            steps.append(fields["step"])
+
+    simulation.listeners.append(check_save)
+    simulation.wait_for_saves(save_count)
+    simulation.listeners.remove(check_save)
+    return steps
+
+
+def wipe_site(simulation, site):
+    simulation.wipe_sites([site])
+    simulation.start_site(site)
+
+
+def restore_site(simulation, site):
+    backups = simulation.create_backups()
+    backups[site].blobs.clear()
+    simulation.restore_sites([site], backups, "block_and_reboot")
+    simulation.start_site(site)
+
+
+def remove_site(simulation, site):
+    assert simulation.authority.remove_site(site)
+
+
+def destroy_site(simulation, site):
+    simulation.wipe_sites([site])
+
+
+@pytest.mark.parametrize("lose_disk", [wipe_site, restore_site, remove_site, destroy_site])
+def test_no_later_save_depends_on_a_lost_disk(lose_disk):
+    simulation = create_simulation(18)
+    lose_disk(simulation, find_sole_backup(simulation))
+    # A round that has just ended can still be on its way to the receivers.
+    simulation.loop.run_for(0.1)
+    assert not list_unprotected_saves(simulation, 20)
+    assert simulation.event_counts["backup_requested"] <= 2
+
+
+@pytest.mark.parametrize("lose_disk", [wipe_site, remove_site])
+def test_backup_is_made_again_while_the_walk_is_paused(lose_disk):
+    simulation = create_simulation(20)
+    # The pause stages a version, which would put the weights on every disk.
+    Traffic(simulation).is_lost = lambda site, neighbor, message: (
+        isinstance(message, WeightsRequest) and message.priority >= PUBLICATION_PRIORITY
+    )
+    simulation.authority._set_paused(True)
+    simulation.loop.run_for(3)
+    lose_disk(simulation, find_sole_backup(simulation))
+    assert not is_backed_up(simulation)
+    assert simulation.loop.run_until(lambda: is_backed_up(simulation), REPAIR_TIME_S)
+
+
+def test_backup_is_made_again_after_a_site_finds_its_files_damaged():
+    simulation = create_simulation(18)
+    site = find_sole_backup(simulation)
+    engine, disk = simulation.hosts[site].engine, simulation.machines[site].disk
+    for name in [x for x in disk.blobs if parse_blob_name(x)[1]]:
+        del disk.blobs[name]
+    engine.weights.files.read_blobs(list(engine.weights.get_file_bases()), lambda result: None)
+    simulation.loop.run_for(0.2)
+    assert not list_unprotected_saves(simulation, 10)
+
+
+def delay_backups(engine, delay_s):
+    append_diff, due_times = engine.weights.files.append_diff, {}
+
+    def append_late(weights_hash, *arguments):
+        now = engine.context.get_time()
+        if engine.diff_log.is_following or now > due_times.setdefault(weights_hash, now + delay_s):
+            append_diff(weights_hash, *arguments)
+
+    engine.weights.files.append_diff = append_late
+
+
+@pytest.mark.parametrize("is_rotating", [False, True])
+def test_every_save_has_backups_although_these_are_slow(monkeypatch, is_rotating):
+    simulation = create_simulation(17)
+    if is_rotating:
+        monkeypatch.setattr(committee, "TERM_DEADLINE_COUNT", 0.01)
+    for host in simulation.hosts.values():
+        delay_backups(host.engine, 0.7)
+    assert not list_unprotected_saves(simulation, 60)
+    assert not is_rotating or any(record.closes_term for record in simulation.checker.chosen[-60:])
+
+
+def test_requests_go_beyond_the_nearest_sites_if_none_of_them_answers():
+    simulation = create_simulation(24)
+    traffic, silent_sites = Traffic(simulation), set()
+
+    def is_lost(site, neighbor, message):
+        if isinstance(message, WeightsBackupRequest) and len(silent_sites) < BACKUP_SITE_COUNT:
+            silent_sites.add(neighbor)
+        is_diff_receipt = isinstance(message, BackupStored) and message.base_hash is not None
+        return is_diff_receipt or (isinstance(message, BackupStored) and site in silent_sites)
+
+    traffic.is_lost = is_lost
+    simulation.loop.run_for(1)
+    simulation.wait_for_saves(1, timeout_s=30)
+    assert len(silent_sites) == BACKUP_SITE_COUNT
+
+
+def test_restart_of_a_site_whose_files_precede_a_version_needs_no_repair():
+    simulation = create_simulation(18)
+    site = find_sole_backup(simulation)
+    simulation.hosts[site].trainer.get_error = lambda: "the trainer is starting"
+    walk = replace(simulation.manifest.walk, publish_interval_s=2.0)
+    simulation.authority._push_manifest(replace(simulation.manifest, walk=walk))
+    simulation.loop.run_for(6)
+    traffic = Traffic(simulation)
+    simulation.stop_sites([site])
+    simulation.wait_for_saves(15)
+    assert not traffic.list_messages(WeightsBackupRequest)
+
+
+def test_small_consortium_saves_although_every_site_outside_the_log_is_down():
+    simulation = create_simulation(12)
+    simulation.stop_sites(simulation.list_others(list_keepers(simulation)))
+    simulation.wait_for_saves(20, timeout_s=15)
