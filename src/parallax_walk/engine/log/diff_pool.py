@@ -1,5 +1,6 @@
 """The staged diffs in a site's memory: receiving, checking, fetching and serving them."""
 
+import math
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -11,7 +12,7 @@ from parallax_walk.engine.log.messages import DiffMissing, DiffReceipt, DiffRequ
 from parallax_walk.engine.weights.assembly import Assembly
 from parallax_walk.engine.weights.bulk_tree import plan_bulk_paths
 from parallax_walk.engine.weights.files import WeightFiles
-from parallax_walk.errors import ParallaxError
+from parallax_walk.errors import CorruptDataError, ParallaxError
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, create_tree
 from parallax_walk.protocol.records import Record, compute_hash
 from parallax_walk.protocol.saves import get_diff_hash
@@ -29,14 +30,20 @@ QUIET_TIMEOUT_S, OVERTAKEN_TIMEOUT_S = 0.15, 1.0
 REQUEST_TIMEOUT_S, RETRY_INTERVAL_S = 0.5, 1.0
 # Each timeout of a request doubles all timeouts. They decay in each second without a fetch.
 MAX_TIMEOUT_FACTOR, TIMEOUT_DECAY = 16.0, 0.8
+# A check that failed on this machine, as for lack of memory, is repeated on demand after this time.
+CHECK_RETRY_INTERVAL_S = 0.25
 
 
 @dataclass(slots=True)
 class PooledDiff:
     blob: bytes
     added_at: float = 0.0
-    # None while the check runs.
-    summary: DiffSummary | ParallaxError | None = None
+    # None until a check has given a verdict. An error of this machine is none.
+    summary: DiffSummary | CorruptDataError | None = None
+    # The earliest time of the next check. It is infinite while one runs.
+    check_at: float = -math.inf
+    # The sites that await a receipt.
+    receipt_sites: list[int] = field(default_factory=list)
 
 
 @dataclass(slots=True)
@@ -119,23 +126,31 @@ class DiffPool:
 
     def add_diff(self, diff_hash: bytes, blob: bytes, receipt_site: int | None = None) -> None:
         """Check `blob`, which has `diff_hash`, and then send a receipt to `receipt_site`."""
-        context, known = self._context, self.get_diff(diff_hash)
-        diff = known or PooledDiff(blob)
+        if (diff := self.get_diff(diff_hash)) is None:
+            self._waiting.add_diff(diff_hash, diff := PooledDiff(blob))
+        if receipt_site is not None:
+            diff.receipt_sites.append(receipt_site)
+        self._check_diff(diff_hash, diff)
 
-        def finish_check(summary: DiffSummary | ParallaxError) -> None:
-            diff.summary = summary
-            if receipt_site is not None:
-                context.network.send(receipt_site, DiffReceipt(diff_hash, self.is_log_current))
+    def _check_diff(self, diff_hash: bytes, diff: PooledDiff) -> None:
+        context = self._context
+
+        def finish_check(result: DiffSummary | ParallaxError) -> None:
+            if not isinstance(result, DiffSummary | CorruptDataError):
+                diff.check_at = context.get_time() + CHECK_RETRY_INTERVAL_S
+                return
+            diff.summary = result
+            for site in diff.receipt_sites:
+                context.network.send(site, DiffReceipt(diff_hash, self.is_log_current))
+            diff.receipt_sites.clear()
             if self._fetches.pop(diff_hash, None):
                 context.request_poll()
 
         if diff.summary is not None:
             finish_check(diff.summary)
-            return
-        if known is None:
-            self._waiting.add_diff(diff_hash, diff)
-        count = context.manifest.max_parameter_count
-        context.host.run_compute(partial(summarize_diff, blob, count), finish_check)
+        elif context.get_time() >= diff.check_at:
+            diff.check_at, count = math.inf, context.manifest.max_parameter_count
+            context.host.run_compute(partial(summarize_diff, diff.blob, count), finish_check)
 
     def mark_logged(self, diff_hash: bytes) -> None:
         if diff := self._waiting.pop_diff(diff_hash):
@@ -152,7 +167,9 @@ class DiffPool:
             diff_hash, _Fetch(now, now)
         )
         fetch.required_at = now
-        if diff is None and self._is_overdue(fetch, diff_hash, record):
+        if diff is not None:
+            self._check_diff(diff_hash, diff)
+        elif self._is_overdue(fetch, diff_hash, record):
             self._send_request(fetch, DiffRequest(diff_hash, record.weights_hash), list_sources)
         return None
 

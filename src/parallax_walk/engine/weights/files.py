@@ -11,7 +11,7 @@ from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import HUNG_MESSAGE, SLOW_BYTES_PER_S, DiskBusyError
 from parallax_walk.engine.weights.cache import CachedWeights, decode_and_verify
-from parallax_walk.errors import CorruptDataError, ParallaxError
+from parallax_walk.errors import CorruptDataError, ParallaxError, StorageError
 from parallax_walk.protocol.inventory import WeightLabel
 from parallax_walk.storage.layout import get_blob_name, parse_blob_name
 from parallax_walk.storage.store import MissingBlobError
@@ -306,7 +306,7 @@ class WeightFiles:
         if isinstance(error, DiskBusyError) or not self._is_indexed(name):
             return
         self._context.log_event(events.WeightsUnreadable(cause=str(error)))
-        self.read_failure_count += 1
+        self.read_failure_count += isinstance(error, CorruptDataError | StorageError)
         if isinstance(error, CorruptDataError | MissingBlobError):
             self._remove_from_index(weights_hash)
             for duplicate, (item, _) in self._duplicates.items():
