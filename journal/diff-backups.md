@@ -25,13 +25,13 @@ A receiver and an author that both stop at the handoff leave the same gap.
 
 [protocol.md](../docs/protocol.md#the-log-of-diffs) has the rules.
 
-- **Evidence precedes the save.** A round reports its five keepers only if every update up to its record has a receipt from outside the log. Otherwise it reports none,
-  and the receivers take the path that already existed for too few keepers: they store complete weights. No new state is written.
-- **A coordinator needs no handover.** Every log site notes the updates since the last such round. Authors and receivers repeat their receipts to a new coordinator until a round confirms them.
+- **Evidence precedes the save.** In release 0.6.0, a round reported its five keepers only if every update up to its record had a receipt from outside the log. Otherwise it reported none,
+  and the receivers stored complete weights. That was not enough: see [fresh evidence](backup-evidence.md), which has today's rule.
+- **A new coordinator gets the recent receipts again.** Authors and receivers repeat their receipts to a new coordinator until their records are witnessed.
   Asking them was not enough: on 600 overloaded nodes the coordinator moved, had missed records, and saves waited 35 s for complete weights.
   Repeats were not enough either. A site outside the log learns of a rotation from the next round, so until then it sent receipts and answers to the old coordinator.
   That round then reported no keepers, and saves on 600 real nodes paused for 2.9 and 3.7 s at two rotations. The old coordinator now forwards the receipts of the last 3 s.
-  If a diff stays without a receipt, or the configuration has changed, it has one site store complete weights.
+  If a diff stays without a receipt, it has one site store complete weights.
 - **Receipts link by the hashes of their bases.** At first the coordinator matched them with its own records, and took a record that a certificate had overtaken for a gap. On 300 loaded nodes,
   the rounds then reported no keepers for seconds, and a hundred receivers fetched complete weights at once.
 - **Deletion is decided by one disk.** A site deletes a diff only when it has verified weights that contain it and are on the witnessed line. Certified weights would not do:
@@ -42,7 +42,7 @@ A receiver and an author that both stop at the handoff leave the same gap.
   learner, and on 24 real nodes the loss of the log paused the walk: two early diffs were only at the site that had become the learner. After a new learner, saves wait until the other sites' receipts, or such weights, cover every update.
   Always waiting for a download delayed the saves of 600 loaded nodes for seconds at each rotation, and for 40 s during a version's spread, as far as their events show.
   The acceptor that leaves therefore sends a receipt for its log, so only the few updates since then matter. The same holds if it returns as the learner.
-  After a new acceptor they do not, because that would lengthen every failover, and the displaced disk is a ninth.
+  Release 0.6.0 let saves go on after a new acceptor; they now wait there too, if they depend on that site.
 - **The rebuild precedes the old rules, and changes none.** It ends with an ordinary snapshot at the candidate, which the next survey or call finds.
   Diffs are summed 32 at a time. If a sum fails its hash, they are applied singly, and the damaged one is fetched from its other site.
 
@@ -50,7 +50,7 @@ A receiver and an author that both stop at the handoff leave the same gap.
 
 The promise check on 11 real nodes restored all sites but one. The recovery dropped three updates that this site had acknowledged: it had their diffs, and not those between them.
 Ten disks at once are plausible only where they are nearly all. With up to 16 members, every member therefore keeps the log, and a receiver waits for its own copy, as in 0.5.0.
-That at most doubles the copies of a diff. Complete weights at each receiver would cost twenty diffs an update. A member that cannot keep up gets no diffs, and saves as in a large consortium.
+That at most doubles the copies of a diff. Complete weights at each receiver would cost twenty diffs an update. A member that cannot keep up gets no diffs. In 0.6.0 it saved as in a large consortium; it now downloads the weights.
 
 ## The bound
 
@@ -92,6 +92,6 @@ The coordinator now sends both to a site outside the log. No save waits for that
 
 ## Checks
 
-`models/diff_backups.pml` has the receipts, the deletion of files, a new learner and a replacement. Its first version failed: a snapshot that a replacement abandons can have been the only backup of
+In release 0.6.0, `models/diff_backups.pml` had the receipts, the deletion of files, a new learner and a replacement. Its first version failed: a snapshot that a replacement abandons can have been the only backup of
 a witnessed update. The candidate's own copy covers that until the next backup, which precedes the next save, and the model now says so. It also showed that a newer snapshot must not release an older one
 before it is witnessed. The code had that rule only as a side effect of another pin, so a test now holds it. Two sites with two records did not fit in 6 GB, and a variant with only one delayed receipt had no fewer states. The simulator checks the backups of every save against the disks' files.

@@ -14,7 +14,7 @@ from parallax_walk.storage.layout import parse_blob_name
 from tests.engine.test_diff_log import Traffic, create_simulation, list_keepers
 
 # That of docs/protocol.md, for links on which a download takes no time.
-REPAIR_TIME_S = 15
+REPAIR_TIME_S = 20
 
 
 def list_outside_sites(simulation):

@@ -55,7 +55,7 @@ def trace_backups(
 ) -> Iterator[tuple[int, list[Backup]]]:
     """Yield each step from that of `record` down, with the backups that count for it.
 
-    This follows the base of each step's first diff, or else `hashes`, which has weights of earlier steps.
+    This follows the base of each step's first diff, or else the weights in `hashes`, by step.
     It ends with step 0, whose weights every site can derive, or where no base is known.
     """
     excluded = list_excluded_sites(state, environment, record)

@@ -1,0 +1,50 @@
+# A save rests on fresh evidence
+
+## Problem
+
+Release 0.6.0 promised that the loss of every log disk loses no save. Real nodes broke that in two ways: [a save without a backup](bugs/save-without-a-backup.md), and
+[a backup that was lost and still counted](bugs/lost-backup-never-made-again.md). The rule was spread over the protocol's saves, a flag in its environment, the coordinator,
+the tracker and the receiver, and only the first was under traces. [Backups of diffs](diff-backups.md) has the design that this one repairs.
+
+## What is gated
+
+| Option | |
+|---|---|
+| Every receiver, also a log site, waits for a round that reports backups | Saves are safe. But the record is final without one, so the loss of the log still needs `recover`, and a version can be published from it |
+| Members refuse a round without evidence | Each would need the receipts, and release 0.6.0 does not refuse |
+| **The coordinator starts and ends a round only with evidence** | One function, `backups.may_witness`. Saves, versions and the ledger already wait for rounds |
+
+A round for the record that is already witnessed needs no evidence, so read leases are renewed while saves wait.
+
+## When a receipt ends
+
+| Option | |
+|---|---|
+| When the manifest or the site reports a removal, a wipe or a restore | A destroyed disk reports nothing, and an image looks like a reboot |
+| When the site's voter id changes | It spares a repair after a plain restart. But a site that is down still counts, and nobody knows what will return |
+| Every backup site confirms in each round | Exact, but a round ends with half of the replies, and would have to wait for up to a hundred particular sites |
+| **When its process is no running member in the link state** | No message, and no case for each kind of loss. A restart can cost a repair that was not needed |
+
+Receipts are kept, and judged when they are used. A site that was only cut off counts again when it returns, and so does an acceptor that leaves the log.
+What remains is the time that the link state needs to show a silent stop. No design removes it, since a disk can fail just after its last word.
+
+## The evidence
+
+- **Exact weights.** 0.6.0 let a snapshot cover all earlier records. A replacement knows only the newest certificate and the newest acknowledged one, so a snapshot between them helps nothing without `recover`.
+  A round that is stuck at a gap therefore moves on to a later certificate, of which the coordinator keeps one from each interval.
+- **Short chains.** Sites now report every snapshot that they store: versions, and that of each 128th receiver. A save then depends on at most about 128 diffs, and most restarts need no repair.
+- **A site that joins the log.** We first meant to repair after it has joined, as 0.6.0 did. That leaves saves exposed at each new learner, without any fault. The record that names it now waits
+  until the evidence does without it. The sites of the witnessed record's log are excluded too, unless the two logs leave nobody, as they can among 17 members after a replacement.
+- **A new coordinator.** Asking all members costs 600 replies at each move, and a snapshot costs a download, both when the acceptors are overloaded. Instead each round sends the log's sites the set of processes
+  on which it rests. The next coordinator counts that as one snapshot, which ends with any of them.
+- **Small consortia** have no backups any more. They served only members that get no diffs, and with nine members one slow site got them all. Requiring them would have made one site a condition of every save.
+
+## Beside release 0.6.0
+
+Nothing stored has changed. The receipt has one appended field, and two new messages need no answer. A receipt of 0.6.0 is bound to the process that its site advertises on arrival.
+A coordinator of 0.6.0 keeps its old rule, so the promise holds once all acceptors run this release.
+
+## The model
+
+`models/diff_backups.pml` now wipes, restores and removes disks outside the log, and lets the coordinator notice that late. The old model ran out of memory with two sites and two records.
+Late receipts only allow fewer rounds, so the new one has none, and it bounds the number of files. Two sites, three records and two losses take 6 million states. Each of its 13 mutants fails.
