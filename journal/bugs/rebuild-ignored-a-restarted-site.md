@@ -12,6 +12,8 @@ diff, so each poll started a rebuild that failed at once.
 **Fix.** A rebuild uses only the reports of reachable sites. A failure counts against one process, for 5 s at first and then twice as long
 each time, so a restarted site is asked at once. The next rebuild continues from the weights that the failed one had reached.
 A recovery forgets all earlier failures, tries each file twice, and waits 30 s for a source that stops during its rebuild.
+A random schedule then stopped the planning site itself, and the next plan, a second later and elsewhere, did without its diffs. So a plan that lacks the newest weights
+waits in the same way for any site that has stopped since the fence.
 Its plan names the sites that still did not deliver. An error of the local job, such as a lack of memory, no longer counts against the source.
 
 **Cost.** A recovery whose source fails takes up to 30 s longer. A failed rebuild keeps one set of weights in memory until the walk resumes.

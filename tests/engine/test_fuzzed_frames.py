@@ -24,6 +24,8 @@ from parallax_walk.overlay.router import Envelope
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.inputs import RequestReplacement
 from parallax_walk.protocol.messages import (
+    BackupsRevoked,
+    BackupSummary,
     ForkProof,
     Message,
     ReplacementPhase,
@@ -121,6 +123,9 @@ class FuzzedNetwork:
         network.send(
             peer, DiffBackupRequest(simulation.checker.chosen[record.slot - 1], record, record.hash)
         )
+        holder = simulation.hosts[site].engine.context.holder
+        network.send(peer, BackupSummary(record.step, record.weights_hash, frozenset([holder])))
+        network.send(peer, BackupsRevoked(holder.boot_id))
         network.send(peer, WeightsBackupRequest(simulation.hosts[site].engine.replica.committed))
         simulation.loop.run_for(1)
 

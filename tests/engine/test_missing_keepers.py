@@ -19,10 +19,16 @@ def test_receivers_take_turns_and_all_save_once_the_keepers_return(monkeypatch):
     traffic = Traffic(simulation)
     traffic.is_lost = lambda site, neighbor, message: isinstance(message, WeightsKept)
     first_step = simulation.checker.chosen[-1].step
+
+    def count_downloading_sites():
+        requests = traffic.list_messages(WeightsRequest)
+        return len({x.request_id >> 20 for x in requests if x.priority == COPY_PRIORITY})
+
     simulation.loop.run_for(5)
+    assert simulation.loop.run_until(count_downloading_sites, 2)
+    simulation.loop.run_for(1)
     last_step = simulation.checker.chosen[-1].step
-    requests = [x for x in traffic.list_messages(WeightsRequest) if x.priority == COPY_PRIORITY]
-    assert 0 < len({item.request_id >> 20 for item in requests}) <= len(others) // 2
+    assert count_downloading_sites() <= len(others) // 2
     traffic.is_lost = lambda site, neighbor, message: False
     steps = set(range(first_step + 1, last_step))
     saved = simulation.checker.saved

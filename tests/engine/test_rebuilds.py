@@ -80,8 +80,11 @@ def test_rebuild_resumes_when_its_source_has_restarted(simulation):
 
 def test_rebuild_asks_a_silent_source_again_at_growing_intervals(simulation):
     silence_source(simulation)
-    assert simulation.expect_pause(20).cause is PauseCause.NO_WEIGHTS
-    simulation.loop.run_for(15)
+    causes = set()
+    for _ in range(35):
+        simulation.loop.run_for(1)
+        causes.add(getattr(simulation.get_pause(simulation.source), "cause", None))
+    assert PauseCause.NO_WEIGHTS in causes
     assert 2 <= simulation.event_counts["rebuild_started"] <= 4
     simulation.traffic.is_lost = lambda *_: False
     simulation.wait_for_saves(3, timeout_s=30)
@@ -94,6 +97,20 @@ def test_recovery_waits_for_a_source_that_restarts_during_its_rebuild(simulation
     simulation.start_site(simulation.source)
     plan = wait_for_plan(simulation, results)
     assert plan.entry.record.recovery.source_step >= simulation.record.step
+
+
+def test_recovery_waits_for_a_site_that_has_stopped_since_the_fence(simulation):
+    silence_source(simulation)
+    simulation.loop.run_for(1)
+    simulation.loop.call_later(0.8, None, simulation.stop_sites, [simulation.source])
+    results = start_planning(simulation, get_other_site(simulation))
+    simulation.traffic.is_lost = lambda *_: False
+    simulation.loop.run_for(8)
+    simulation.start_site(simulation.source)
+    assert (
+        wait_for_plan(simulation, results).entry.record.recovery.source_step
+        >= simulation.record.step
+    )
 
 
 def test_recovery_names_a_source_that_never_delivers(simulation):

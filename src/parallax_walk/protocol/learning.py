@@ -61,7 +61,9 @@ def commit_chain(ready: Ready, committed: Chain) -> None:
     if anchor.rank <= state.anchor.rank:
         return
     if anchor.generation != state.anchor.generation:
-        ready.update_state(witness=WitnessState(committed, committed), unwitnessed=(), backups={})
+        # A recovery can abandon any record, and use its slot and epoch again.
+        witness = WitnessState(committed, committed)
+        ready.update_state(witness=witness, unwitnessed=(), pending_saves={}, backups={})
     elif anchor.configuration != state.anchor.configuration:
         _abandon_records(ready, anchor)
     if anchor.rank[:2] != state.anchor.rank[:2]:

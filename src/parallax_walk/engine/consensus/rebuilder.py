@@ -85,8 +85,10 @@ class Rebuilder:
         return self._result_hashes
 
     def describe_progress(self) -> str:
-        count, remaining = (self._job.diff_count, len(self._job.diffs)) if self._job else (0, 0)
-        return f"{count - remaining} of {count} diffs are applied"
+        if (job := self._job) is None:
+            return "waiting for a site that may have newer weights"
+        count = job.diff_count - len(job.diffs)
+        return f"rebuilding the newest weights, and {count} of {job.diff_count} diffs are applied"
 
     def find_rebuildable_weights(self, reports: Mapping[int, SiteReport]) -> dict[bytes, bytes]:
         genesis_hash = self._context.manifest.genesis.weights_hash

@@ -6,7 +6,7 @@ from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import DiffLog
-from parallax_walk.engine.log.recipients import has_log, list_recipient_sites
+from parallax_walk.engine.log.recipients import has_full_log, has_log, list_recipient_sites
 from parallax_walk.engine.log.weight_target import WeightTarget
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.weights.fetcher import ENCODED_BYTES_PER_S
@@ -92,14 +92,16 @@ class ReceiverRole:
     def _protect_staged_saves(self, saves: list[PendingSave]) -> None:
         """Store their diffs, and the witnessed weights if too few other disks have those."""
         weights, witnessed, now = self._weights, self._replica.witnessed, self._context.get_time()
-        missing_count = sum(self._log.lacks_diff(save.entry.record) for save in saves)
+        # In a small consortium, a site that gets no diffs needs complete weights for every save.
+        is_spare = has_full_log(self._context) and not self._log.is_following
+        missing_count = sum(is_spare or self._log.lacks_diff(save.entry.record) for save in saves)
         self._backlog_since = min(self._backlog_since, now) if missing_count else math.inf
         backlog_s = now - self._backlog_since
         if backlog_s > BACKLOG_TIMEOUT_S and (missing_count > 1 or self.is_behind):
             self._behind_until = now + min(backlog_s, MAX_REST_S)
         needs_weights = False
         for entry, _, kept_slot in saves:
-            is_obtainable = self._log.require_diff(entry.record)
+            is_obtainable = not is_spare and self._log.require_diff(entry.record)
             if entry.record.slot <= witnessed.anchor.slot:
                 needs_weights |= kept_slot is None or not is_obtainable
         if not needs_weights:
@@ -107,7 +109,8 @@ class ReceiverRole:
             return
         self._unprotected_since = min(self._unprotected_since, now)
         timeout_s = self._get_keeper_timeout_s(witnessed.anchor.step - saves[0].entry.record.step)
-        is_due = now - self._unprotected_since > timeout_s and not self._log.is_following
+        is_overdue = now - self._unprotected_since > timeout_s
+        is_due = is_spare or (is_overdue and not self._log.is_following)
         if is_due and (fetched := self._target.require_weights(witnessed)):
             assert self._target.committed is not None
             record = self._target.committed.anchor

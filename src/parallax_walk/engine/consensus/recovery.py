@@ -17,6 +17,7 @@ from parallax_walk.config.recovery_histories import (
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.rebuilder import Rebuilder
 from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.consensus.source_failures import Departures
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import AncestryRequest
@@ -117,6 +118,7 @@ class RecoveryPlanner:
         # By site, whether its ledger contains this site's anchor, although its own hides that.
         self._is_descendant: dict[int, bool] = {}
         self._ancestry_requested_at = float("-inf")
+        self._departures = Departures(context)
         context.network.subscribe(AncestryReply, self._receive_ancestry)
 
     def plan_recovery(self, callback: PlanCallback) -> None:
@@ -132,16 +134,16 @@ class RecoveryPlanner:
         self._requests.append(_Request(survey, deadline, callback, has_waited, opened_at))
 
     def poll(self) -> None:
+        self._departures.observe_sites(self._replica.state.is_fenced)
         for request in list(self._suspended_requests):
             if self._context.get_time() - request.opened_at > REBUILD_TIMEOUT_S:
                 self._suspended_requests.remove(request)
                 request.callback(
                     ConfigurationError(
-                        "this site is rebuilding the newest weights, and "
-                        f"{self._rebuilder.describe_progress()}; run the command again"
+                        f"this site is {self._rebuilder.describe_progress()}; run the command again"
                     )
                 )
-            elif not (self._rebuilder.is_busy or self._rebuilder.failures.is_retry_pending()):
+            elif not self._may_get_newer_weights():
                 self._suspended_requests.remove(request)
                 self._open_request(request.callback, request.has_waited, request.opened_at)
         for request in list(self._requests):
@@ -167,6 +169,10 @@ class RecoveryPlanner:
                     )
                 else:
                     finish(_LedgerSearch([]))
+
+    def _may_get_newer_weights(self) -> bool:
+        is_rebuilding = self._rebuilder.is_busy or self._rebuilder.failures.is_retry_pending()
+        return is_rebuilding or self._departures.is_return_awaited()
 
     def _list_hidden_sites(self, reports: Mapping[int, SiteReport]) -> list[int]:
         """After a fork, return the sites that are too many elections ahead to show their side."""
@@ -348,7 +354,7 @@ class RecoveryPlanner:
         site_inventories: Mapping[int, Inventory],
         search: _LedgerSearch,
     ) -> RecoveryPlan | None:
-        """Return None after starting to rebuild the weights from which the plan will resume."""
+        """Return None to survey again: after a rebuild, or the restart of a site."""
         context = self._context
         manifest = select_history(context.manifest, self._replica.anchor)
         view = context.topology.get_view()
@@ -379,6 +385,8 @@ class RecoveryPlanner:
         parent, weights = point.parent.record, point.weights
         if weights.weights_hash not in sources:
             self._rebuilder.start_rebuild(weights.weights_hash, reports, weights)
+            return None
+        if not is_available and self._departures.is_return_awaited():
             return None
         if self._find_fork() is not None:
             self._check_descendants_kept(

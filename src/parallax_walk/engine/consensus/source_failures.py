@@ -1,5 +1,6 @@
 """The files that the sources of a rebuild have failed to deliver, and when to ask again."""
 
+from collections.abc import Mapping, Set
 from typing import NamedTuple
 
 from parallax_walk.engine.context import Context
@@ -7,7 +8,7 @@ from parallax_walk.protocol.records import Holder
 
 # The wait before a process is asked for the same file again. It doubles with each failure.
 MIN_RETRY_INTERVAL_S, MAX_RETRY_INTERVAL_S = 5.0, 120.0
-# A recovery waits this long for a source that has stopped during its rebuild.
+# A recovery that lacks the newest weights waits this long for a site that has just stopped.
 RETURN_TIMEOUT_S = 30.0
 
 
@@ -53,13 +54,8 @@ class SourceFailures:
 
     def is_retry_pending(self) -> bool:
         """Return whether a source may be restarting, or has failed only once to deliver a file."""
-        min_time = self._context.get_time() - RETURN_TIMEOUT_S
-        durable = self._context.topology.get_view().durable
-        return any(
-            item.attempt_count == 1 for item in self._select_current_failures().values()
-        ) or any(
-            time > min_time and site not in durable for site, time in self._failure_times.items()
-        )
+        is_first = any(item.attempt_count == 1 for item in self._select_current_failures().values())
+        return is_first or _is_return_awaited(self._context, self._failure_times)
 
     def _select_current_failures(self) -> dict[tuple[Holder, bytes], _Failure]:
         topology, now = self._context.topology, self._context.get_time()
@@ -68,3 +64,29 @@ class SourceFailures:
             for key, item in self._failures.items()
             if now < item.retry_at and topology.get_holder(key[0].site) == key[0]
         }
+
+
+class Departures:
+    """The sites that became unreachable after a recovery had fenced this one."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._reachable: Set[int] = frozenset()
+        self._times: dict[int, float] = {}
+
+    def observe_sites(self, is_fenced: bool) -> None:
+        reachable = self._context.topology.get_view().reachable
+        if is_fenced and reachable is not self._reachable:
+            self._times |= dict.fromkeys(self._reachable - reachable, self._context.get_time())
+        self._reachable = reachable
+
+    def is_return_awaited(self) -> bool:
+        return _is_return_awaited(self._context, self._times)
+
+
+def _is_return_awaited(context: Context, times: Mapping[int, float]) -> bool:
+    min_time, view = context.get_time() - RETURN_TIMEOUT_S, context.topology.get_view()
+    return any(
+        time > min_time and site in view.members and site not in view.durable
+        for site, time in times.items()
+    )

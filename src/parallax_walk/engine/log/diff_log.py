@@ -69,6 +69,7 @@ class DiffLog:
         self._unlinked_hashes: set[bytes] = set()
         self._observed_chain: Chain | None = None
         self._committed_at = self._connected_at = context.get_time()
+        self._uncommitted_since = math.inf
         self._lag = LagMonitor()
         self._target = WeightTarget(context, weights, FETCH_PURPOSE, ACCEPTOR_PRIORITY)
         self._appended_hash = b""
@@ -171,9 +172,14 @@ class DiffLog:
         return holder.site if holder and chain.has_gap else None
 
     def _is_spare(self, chain: Chain) -> bool:
-        context = self._context
-        is_stalled = context.get_time() - self._committed_at > get_spare_timeout_s(chain)
-        return not is_stalled and is_spare_acceptor(context, chain, context.site)
+        """Only a voter can end a stall, and a gap between two bursts of updates is no stall."""
+        context, now = self._context, self._context.get_time()
+        self._uncommitted_since = (
+            min(self._uncommitted_since, now) if chain.uncommitted_count else math.inf
+        )
+        stalled_s = now - max(self._committed_at, self._uncommitted_since)
+        is_needed = stalled_s > get_spare_timeout_s(chain) and chain.has_voter_site(context.site)
+        return not is_needed and is_spare_acceptor(context, chain, context.site)
 
     def _record_commits(self, records: list[Record]) -> None:
         self._committed_at = self._context.get_time()

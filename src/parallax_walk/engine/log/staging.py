@@ -3,7 +3,7 @@
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_pool import DiffPool
 from parallax_walk.engine.log.messages import DiffReceipt
-from parallax_walk.engine.log.recipients import list_recipient_sites
+from parallax_walk.engine.log.recipients import has_full_log, list_recipient_sites
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.protocol.records import Holder, get_quorum_size
@@ -81,7 +81,9 @@ class DiffStager:
         if self._pool.get_diff(diff_hash) is None:
             self._pool.add_diff(diff_hash, diff)
         self._pool.mark_logged(diff_hash)
-        if receiver not in self._recipients and receiver != self._context.holder:
+        # In a small consortium, a site that gets no staged diffs saves with complete weights.
+        is_needed = receiver not in self._recipients and not has_full_log(self._context)
+        if is_needed and receiver != self._context.holder:
             self._pool.send_diff(diff_hash, diff, {receiver.site: ACCEPTOR_PRIORITY}, False)
 
     def _has_quorum(self) -> bool:
