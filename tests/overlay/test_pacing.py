@@ -144,6 +144,21 @@ def test_full_queue_drops_the_least_urgent_frames_but_completes_a_started_one():
     assert site.scheduler.bulk_size == 0
 
 
+def test_slow_link_with_urgent_frames_leaves_queue_memory_to_the_others():
+    site = SimulatedSite(None)
+    site.scheduler.bulk_limit = 1_000_000
+    slow_link, other_link = SimulatedLink(site), SimulatedLink(site)
+    slow_link.is_writable = other_link.is_writable = False
+    slow_link.send_frames(3, count=30)
+    other_link.send_frames(24, count=4)
+    slow_link.send_frames(3, count=30)
+    assert site.scheduler.bulk_size <= site.scheduler.bulk_limit
+    other_link.is_writable = True
+    site.scheduler.send_backlog()
+    site.run_until()
+    assert len(other_link.arrivals) == 4
+
+
 def test_control_queue_is_bounded_and_discarding_frees_everything():
     site = SimulatedSite(None)
     link = SimulatedLink(site)

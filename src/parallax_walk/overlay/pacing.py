@@ -23,6 +23,8 @@ from parallax_walk.overlay.framing import (
 MAX_QUEUED_CONTROL_SIZE = 2 * MAX_FRAME_SIZE
 # For all links together.
 MIN_BULK_LIMIT = 64 * 10**6
+# At that limit, a link that holds more than this share of it displaces no frame of the others.
+MAX_LINK_SHARE = 0.25
 
 _LOW_BACKLOG_S = 0.002
 _HIGH_BACKLOG_S = 0.005
@@ -87,7 +89,7 @@ class SendQueue:
         self.writer = writer
         self.rate = rate
         self.frames: dict[int, deque[_QueuedFrame]] = {}
-        self.control_size = 0
+        self.control_size = self.bulk_size = 0
 
     def get_urgency(self) -> tuple[int, int]:
         priority = min(self.frames)
@@ -118,7 +120,7 @@ class Scheduler:
             self._counters["frames_dropped_invalid"] += 1
             return
         if priority != CONTROL_PRIORITY:
-            has_capacity = self._evict_bulk(size, priority)
+            has_capacity = self._evict_bulk(queue, size, priority)
         elif (
             len(frame) <= MAX_FRAGMENT_SIZE and queue.writer.is_writable and not queue.control_size
         ):
@@ -196,15 +198,23 @@ class Scheduler:
             self._timer_due_at = now + delay_s
             self._timer = self._call_later(delay_s, self.send_backlog)
 
-    def _evict_bulk(self, size: int, priority: int) -> bool:
-        """Drop the newest frames less urgent than `priority`; return whether `size` then fits."""
+    def _evict_bulk(self, target: SendQueue, size: int, priority: int) -> bool:
+        """Drop the newest frames less urgent than `priority`; return whether `size` then fits.
+
+        Long queues give way first, so that one slow link does not take the memory of all.
+        """
         while self.bulk_size + size > self.bulk_limit:
+            max_size = MAX_LINK_SHARE * self.bulk_limit
+            long_queues = {queue for queue in self._backlogged if queue.bulk_size > max_size}
+            min_priority = (
+                CONTROL_PRIORITY if long_queues and target not in long_queues else priority
+            )
             # A partly sent frame must be completed.
             victims = [
                 (victim_priority, frames[-1].sequence, queue)
-                for queue in self._backlogged
+                for queue in long_queues or self._backlogged
                 for victim_priority, frames in queue.frames.items()
-                if victim_priority > priority and not frames[-1].offset
+                if victim_priority > min_priority and not frames[-1].offset
             ]
             if not victims:
                 return False
@@ -227,3 +237,4 @@ class Scheduler:
             queue.control_size += size
         else:
             self.bulk_size += size
+            queue.bulk_size += size
