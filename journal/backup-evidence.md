@@ -48,3 +48,18 @@ A coordinator of 0.6.0 keeps its old rule, so the promise holds once all accepto
 
 `models/diff_backups.pml` now wipes, restores and removes disks outside the log, and lets the coordinator notice that late. The old model ran out of memory with two sites and two records.
 Late receipts only allow fewer rounds, so the new one has none, and it bounds the number of files. Two sites, three records and two losses take 6 million states. Each of its 13 mutants fails.
+
+## Cost
+
+Simulated: 32 sites at depth 12 with visits of 2 s, links of 4 Mb/s, 100,000 parameters and no version, for 40 s. Each cell has seeds 0, 1 and 2.
+With restarts, a random site outside the log is down for 3 s of every 5. The delay runs from `proposed` to `saved`.
+
+| | Updates | Median delay, s | Longest delay, s | kB on all links per update | Downloads for repairs |
+|---|---|---|---|---|---|
+| 0.6.0 | 223, 231, 228 | 0.45, 0.43, 0.47 | 0.79, 1.03, 1.02 | 458, 460, 445 | |
+| Now | 223, 222, 227 | 0.45, 0.45, 0.47 | 0.79, 0.77, 0.81 | 455, 472, 448 | 0, 0, 0 |
+| 0.6.0, restarts | 195, 216, 220 | 0.52, 0.41, 0.50 | 1.11, 0.80, 0.82 | 499, 489, 469 | |
+| Now, restarts | 194, 207, 222 | 0.48, 0.45, 0.45 | 0.94, 1.35, 0.83 | 504, 504, 475 | 2, 1, 1 |
+
+Without faults the cost is within the spread of the seeds, since rounds already waited for the usual receipt. One restart in six needed a download, and all saves wait for that:
+0.2 s here, and up to 34 s for 84 MB on a link of 20 Mb/s. The first round after a replacement waits for one too, and so do the reads that need its lease.
