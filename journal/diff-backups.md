@@ -88,7 +88,7 @@ Each answer takes an acceptor's compute thread for a sum of up to 256 diffs, whi
 ## Rows
 
 An author stores its record's row, and a request for a diff's backup carries one. That left out a pass between two log sites, and the end of a term, whose row needs its certificate.
-The coordinator now sends both to a site outside the log. No save waits for that, since the weights do not depend on it.
+In 0.6.0 the coordinator sent both to a site outside the log, and no save waited for that. They now [travel with the round](bugs/save-did-not-wait-for-rows.md).
 
 ## Checks
 

@@ -8,7 +8,7 @@ from collections import defaultdict
 import pytest
 
 from parallax_walk.engine.consensus.backup_tracker import BackupTracker
-from parallax_walk.engine.log.messages import WeightsBackupRequest
+from parallax_walk.engine.log.messages import DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.messages import LedgerRequest, Propose, TreeRequest
 from parallax_walk.engine.visits import committee, early_turn, record_builder
 from parallax_walk.engine.visits.committee import CommitteeFields
@@ -155,7 +155,11 @@ def test_rows_of_passes_and_ends_of_terms_survive_the_log(monkeypatch):
     simulation = create_simulation(24, depth=8, link_offsets=(1, 3))
     keepers, first_slot = set(list_keepers(simulation)), len(simulation.checker.chosen)
     traffic = Traffic(simulation)
-    traffic.is_lost = lambda site, neighbor, message: isinstance(message, LedgerRequest)
+    # A message of its own could be on its way, or be lost, when a later update is saved.
+    traffic.is_lost = lambda site, neighbor, message: (
+        isinstance(message, LedgerRequest)
+        or (isinstance(message, DiffBackupRequest) and message.parent is None)
+    )
     simulation.checker.eligibility.slowness.has_hidden_fault = True
     choose_outcome = early_turn.EarlyTurn.choose_outcome
     with monkeypatch.context() as patch:
@@ -171,7 +175,8 @@ def test_rows_of_passes_and_ends_of_terms_survive_the_log(monkeypatch):
         simulation.wait_for_saves(40)
     records = simulation.checker.chosen[first_slot:]
     slots = {x.slot for x in records if {x.author, x.next_holder.site} <= keepers}
-    simulation.wait_for_saves(20)
+    saved_slot = max(record.slot for record in simulation.checker.saved.values())
+    slots = {slot for slot in slots if slot <= saved_slot}
     assert slots and slots <= list_surviving_slots(simulation)
 
 

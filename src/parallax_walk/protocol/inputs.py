@@ -15,7 +15,7 @@ from parallax_walk.protocol.messages import (
     ProtocolMessage,
     ReplacementPhase,
 )
-from parallax_walk.protocol.records import Ballot, Entry, Record
+from parallax_walk.protocol.records import Ballot, Entry, LedgerRow, Record
 from parallax_walk.protocol.rejoin import Identity
 from parallax_walk.protocol.state import Backup
 
@@ -148,6 +148,7 @@ class StartWitnessRound(_Input, frozen=True):
     call_id: int
     committed: Chain
     keeper_count: int = 0
+    rows: Sequence[LedgerRow] = ()
 
 
 class RequestReplacement(_Input, frozen=True):

@@ -96,6 +96,8 @@ class WitnessRequest(Message, frozen=True, tag=60):
     # The number of sites that have reported the weights of `committed` on their disks.
     # It is 0 unless the sites outside the log could rebuild them too.
     keeper_count: int = 0
+    # The rows of ancestors that only the log's sites may have, each with the hash of its record.
+    rows: tuple[tuple[bytes, LedgerRow], ...] = ()
 
 
 class WitnessReply(Message, frozen=True, tag=61):

@@ -4,12 +4,19 @@ Any site may coordinate a round. A round covers the certificate's ancestors too,
 rounds does not depend on the number of records.
 """
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from parallax_walk.protocol.backups import may_witness, share_evidence
 from parallax_walk.protocol.chain import Chain, select_newest
 from parallax_walk.protocol.environment import Environment
-from parallax_walk.protocol.learning import learn_unrequested_chain, set_witnessed
+from parallax_walk.protocol.forks import is_on_line
+from parallax_walk.protocol.learning import (
+    check_certificate,
+    learn_unrequested_chain,
+    set_witnessed,
+)
 from parallax_walk.protocol.leases import LEASE_DURATION_S, Lease
 from parallax_walk.protocol.messages import (
     Confirmation,
@@ -20,6 +27,7 @@ from parallax_walk.protocol.messages import (
 )
 from parallax_walk.protocol.outputs import AnswerCall, CallMembers, Ready
 from parallax_walk.protocol.quorums import count_fencing_lists, has_witness_quorum, list_memberships
+from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.protocol.saves import record_keepers
 from parallax_walk.protocol.state import PendingConfirmation, ReplicaState, WitnessRound
 
@@ -36,14 +44,21 @@ def merge_replies(first: WitnessReply, second: WitnessReply) -> WitnessReply:
 
 
 def start_round(
-    ready: Ready, environment: Environment, call_id: int, committed: Chain, keeper_count: int
+    ready: Ready,
+    environment: Environment,
+    call_id: int,
+    committed: Chain,
+    keeper_count: int,
+    rows: Sequence[LedgerRow],
 ) -> None:
     if not may_witness(ready.state, environment, committed.anchor):
         return
     keeper_count = keeper_count if share_evidence(ready, environment, committed.anchor) else 0
     rounds = [*ready.state.rounds.items(), (call_id, WitnessRound(committed))]
     ready.update_state(last_call_id=call_id, rounds=dict(rounds[-MAX_OPEN_ROUND_COUNT:]))
-    ready.immediate_outputs.append(CallMembers(WitnessRequest(call_id, committed, keeper_count)))
+    hashed_rows = tuple((row.record.hash, row) for row in rows)
+    request = WitnessRequest(call_id, committed, keeper_count, hashed_rows)
+    ready.immediate_outputs.append(CallMembers(request))
 
 
 def receive_request(
@@ -64,9 +79,22 @@ def receive_request(
             witness=replace(state.witness, acknowledged=committed),
             unwitnessed=(*state.unwitnessed, committed)[-MAX_OPEN_ROUND_COUNT:],
         )
+    _store_rows(ready, environment, request)
     record_keepers(ready, environment, committed.anchor, request.keeper_count)
     sites = frozenset(() if state.identity.has_lost_state else [state.holder.site])
     ready.durable_outputs.append(AnswerCall(origin, WitnessReply(request.call_id, sites)))
+
+
+def _store_rows(ready: Ready, environment: Environment, request: WitnessRequest) -> None:
+    """No child's parent hash would show that one of these records is damaged."""
+    anchor = ready.state.anchor
+    for record_hash, row in request.rows:
+        record = row.record
+        if record.hash == record_hash and record.slot < anchor.slot and is_on_line(record, anchor):
+            if row.certificate is not None:
+                check_certificate(environment, record, row.certificate)
+            if row.certificate is not None or not record.closes_term:
+                ready.rows.append(row)
 
 
 def receive_reply(ready: Ready, environment: Environment, reply: WitnessReply) -> None:

@@ -18,12 +18,12 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import MAX_LAG_COUNT
 from parallax_walk.engine.log.diff_pool import DiffPool
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
-from parallax_walk.engine.log.recipients import has_log, is_outpaced, list_log_sites
+from parallax_walk.engine.log.recipients import has_full_log, has_log, is_outpaced, list_log_sites
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.protocol.backups import list_excluded_sites, needs_backups, trace_backups
 from parallax_walk.protocol.inputs import RecordBackup
-from parallax_walk.protocol.messages import Commit
-from parallax_walk.protocol.records import Holder, Record
+from parallax_walk.protocol.learning import get_row
+from parallax_walk.protocol.records import Holder, LedgerRow, Record
 from parallax_walk.protocol.saves import get_diff_hash
 from parallax_walk.protocol.state import Backup
 
@@ -39,6 +39,8 @@ BACKUP_SITE_COUNT = 4
 FORWARDING_TIMEOUT_S = 3.0
 # Without a new certificate, the evidence is searched for gaps at most this often.
 SEARCH_INTERVAL_S = 0.05
+# A witness round carries at most this many ledger rows.
+MAX_ROW_COUNT = 64
 
 
 class _Update(NamedTuple):
@@ -69,6 +71,8 @@ class BackupTracker:
         # By step, newest first.
         self._gaps: dict[int, _Gap] = {}
         self._searched_at = -math.inf
+        # The recent rows that no author or receiver outside the log stores.
+        self._rows: deque[LedgerRow] = deque(maxlen=MAX_ROW_COUNT)
         # The steps of the anchor's line whose weights had backups at the last search.
         self.backed_up_steps = range(0)
         # The receipts that came from their own sites, each with its time of arrival.
@@ -83,6 +87,11 @@ class BackupTracker:
     @property
     def has_unforwarded_receipts(self) -> bool:
         return bool(self._unforwarded)
+
+    def list_rows(self, record: Record) -> list[LedgerRow]:
+        """Return the rows that a round for `record` must carry, to survive the loss of the log."""
+        slots = range(self._replica.state.witnessed.slot + 1, record.slot)
+        return [row for row in self._rows if row.record.slot in slots]
 
     def forward_receipts(self, coordinator: int) -> None:
         """Each receipt is forwarded once, so sites that disagree on `coordinator` form no loop."""
@@ -167,22 +176,17 @@ class BackupTracker:
         context.network.multicast(sites, DiffBackupRequest(parent, record, record.hash))
         gap.waiting_since, gap.request_count = now, gap.request_count + 1
 
-    def _request_rows(self, records: list[Record]) -> None:
-        """Copy the rows that only log sites have, and that no request for a diff carries."""
-        log_sites, send = list_log_sites(self._replica.latest.chain), self._context.network.send
+    def _add_rows(self, records: list[Record]) -> None:
+        """The row at the end of a term needs its certificate, which its author may never get."""
         for record in records:
-            message: Commit | DiffBackupRequest
+            log_sites = {*dict(record.acceptors), record.learner}
             if record.closes_term and record is records[-1]:
-                message = Commit(self._replica.committed)
+                self._rows.append(get_row(self._replica.committed))
             elif (
-                get_diff_hash(record) is None
+                not record.closes_term
                 and {record.author, *(record.next_holder or ())[:1]} <= log_sites
             ):
-                message = DiffBackupRequest(None, record, record.hash)
-            else:
-                continue
-            if sites := self._list_outside_sites():
-                send(self._choose_site(sites, record.slot), message)
+                self._rows.append(LedgerRow(record, None))
 
     def _request_weights(self, outside_sites: set[int]) -> None:
         context, now, count = self._context, self._context.get_time(), self._weights_request_count
@@ -222,13 +226,11 @@ class BackupTracker:
     def _record_commits(self, records: list[Record]) -> None:
         parent, self._last_record = self._last_record, records[-1]
         last, chain = records[-1], self._replica.latest.chain
-        is_logged = has_log(self._context, chain)
-        if is_logged and self._is_coordinator and self._context.site in dict(last.acceptors):
-            self._request_rows(records)
-        is_log_site = is_logged and self._context.site in list_log_sites(chain)
+        is_log_site = has_log(self._context, chain) and self._context.site in list_log_sites(chain)
         # A replacement or a recovery can abandon updates, and use their steps again.
         if parent.rank[:2] != last.rank[:2] or not is_log_site:
             self._updates, self._hashes, self._gaps = {}, {}, {}
+            self._rows.clear()
         if not is_log_site:
             return
         for record in records:
@@ -236,6 +238,8 @@ class BackupTracker:
             if record.parent_hash == parent.hash and get_diff_hash(record) is not None:
                 self._updates[record.step] = _Update(parent, record)
             parent = record
+        if not has_full_log(self._context):
+            self._add_rows(records)
         for known in (self._updates, self._hashes):
             while len(known) > MAX_LAG_COUNT:
                 del known[next(iter(known))]

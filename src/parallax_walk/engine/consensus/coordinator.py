@@ -176,7 +176,10 @@ class Coordinator:
             self._alternatives.clear()
             if committed.anchor.weights_hash == self._round_weights_hash:
                 keeper_count = max(keeper_count, self._round_keeper_count)
-            replica.apply_input(StartWitnessRound(context.create_id(), committed, keeper_count))
+            rows = self._backups.list_rows(committed.anchor)
+            replica.apply_input(
+                StartWitnessRound(context.create_id(), committed, keeper_count, rows)
+            )
 
     def _bypass_preparation(self, is_coordinator: bool) -> None:
         """Turn to a later certificate that has backups, and renew the leases meanwhile.

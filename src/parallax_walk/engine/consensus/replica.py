@@ -169,7 +169,8 @@ class Replica:
             self.writer.set_state(ready.state)
             if ready.first_abandoned_slot is not None:
                 self._abandon_records(ready.first_abandoned_slot)
-            self.writer.add_rows(ready.rows)
+        self.writer.add_rows(ready.rows)
+        if ready.state is not old:
             self._report_changes(old, ready)
         self._handle_outputs(ready.immediate_outputs)
         if ready.durable_outputs:
