@@ -1,7 +1,14 @@
+from dataclasses import replace
+
 import pytest
 
 from parallax_walk.protocol.records import Holder
-from parallax_walk.walk.penalties import charge_delay, find_exclusions, remove_paid_penalties
+from parallax_walk.walk.penalties import (
+    charge_delay,
+    end_exclusions,
+    find_exclusions,
+    remove_paid_penalties,
+)
 from parallax_walk.walk.state import (
     MAX_PENALTY_COUNT,
     WalkState,
@@ -61,3 +68,44 @@ def test_state_keeps_the_largest_debts():
     assert len(state.penalties) == MAX_PENALTY_COUNT
     assert min(item.holder.site * 37 % 100 for item in state.penalties) == 100 - MAX_PENALTY_COUNT
     assert decode_walk_state(encode_walk_state(state)) == state
+
+
+def charge_in_rounds(charges, faulty_sites=()):
+    """Apply uncertain delays, given as pairs of a round and a site."""
+    state = WalkState()
+    for slot, (walk_round, site) in enumerate(charges, 1):
+        state = replace(state, route=(0,), route_rounds=(walk_round,))
+        state = charge_delay(state, Holder(site, 77), 4000, 0, is_uncertain=True)
+        state = end_exclusions(state, slot, 0, 100, faulty_sites.__contains__)
+    return state
+
+
+@pytest.mark.parametrize(
+    ("charges", "faulty_sites", "excluded_sites"),
+    [
+        ([(1, 2), (2, 2)], (), {2}),
+        ([(1, 2), (9, 2)], (), set()),
+        ([(1, 2), (9, 2)], (2,), {2}),
+        ([(1, 2), (1, 3), (2, 2), (2, 3)], (), set()),
+        ([(1, 2), (1, 3), (2, 2), (2, 3)], (3,), {3}),
+    ],
+)
+def test_uncertain_delays_need_repetition_or_a_fault(charges, faulty_sites, excluded_sites):
+    state = charge_in_rounds(charges, faulty_sites)
+    assert list_exclusions(state, 0).keys() == excluded_sites
+    assert decode_walk_state(encode_walk_state(state)) == state
+
+
+def test_exclusion_ends_with_its_fault_or_its_last_slot_and_the_debt_stays():
+    state = charge_in_rounds([(1, 2), (2, 2)], (2,))
+    for slot, is_faulty, is_excluded in ((101, True, True), (102, True, False), (3, False, False)):
+        ended = end_exclusions(state, slot, 0, 100, lambda site, result=is_faulty: result)
+        assert bool(list_exclusions(ended, 0)) == is_excluded
+        assert ended.penalties[0].paid_at_ms == state.penalties[0].paid_at_ms
+
+
+def test_exclusion_that_an_earlier_release_charged_ends_after_its_slots():
+    state = replace(charge_delay(WalkState(), HOLDER, 9000, 0), exclusions=())
+    for slot, is_excluded in ((7, True), (106, True), (107, False)):
+        state = end_exclusions(state, slot, 0, 100, lambda site: False)
+        assert bool(list_exclusions(state, 0)) == is_excluded

@@ -57,6 +57,7 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.inputs import ReceiveProposal
 from parallax_walk.protocol.records import Kind
+from parallax_walk.walk.bounds import get_max_excluded_turns
 
 # A site whose disk is slow stays off the route for at most this long after each token.
 MAX_EXCLUSION_S = 120.0
@@ -79,6 +80,7 @@ class SiteEngine:
         self._tick_at = float("inf")
         self._polled_at, self._save_started_at = host.clock.get_time(), float("-inf")
         self._save_hashes: Set[bytes] = set()
+        self._save_slot = 0
         self.context = context = Context(host, site_ids.index(site_id), manifest, self.request_poll)
         self.weights = weights = WeightStore(context)
         self.replica = replica = Replica(context, weights)
@@ -362,7 +364,7 @@ class SiteEngine:
             and self._host.trainer.is_ready()
             and not self.context.visit_backoff.is_excluded_for_fault
         )
-        has_recent_save = self._update_save_age_s() < MAX_EXCLUSION_S
+        has_recent_save = self._has_recent_save()
         is_deferring = self._receiver.is_behind or (has_slow_disk and self._should_defer_turn())
         is_saving = has_recent_save and is_ready and is_deferring
         self._link_state.advertise(
@@ -398,13 +400,16 @@ class SiteEngine:
             for site in topology.get_view().trainable
         )
 
-    def _update_save_age_s(self) -> float:
-        """Return the time since the last save began, or infinity before the first."""
+    def _has_recent_save(self) -> bool:
+        """Return whether the last token is recent enough for this site to stay off the route."""
         now, hashes = self.context.get_time(), self.replica.state.pending_saves.keys()
         if not hashes <= self._save_hashes:
-            self._save_started_at = now
+            self._save_started_at, self._save_slot = now, self.replica.latest.chain.tail.slot
         self._save_hashes = hashes
-        return now - self._save_started_at
+        # Off the route, a site hears of records late, and the token runs ahead of them.
+        max_count = get_max_excluded_turns(len(self.context.topology.static_view.members)) // 2
+        slot_count = self.replica.anchor.slot - self._save_slot
+        return now - self._save_started_at < MAX_EXCLUSION_S and slot_count < max_count
 
     def _get_pinned_hashes(self) -> list[bytes]:
         return [

@@ -3,6 +3,8 @@
 from parallax_walk.walk.state import ROUTE_LENGTH
 
 MAX_START_AGE_RATIO = 32
+# However fast the walk is, a site is off the route for at most this many turns, or rounds if more.
+MAX_EXCLUDED_TURN_COUNT, MAX_EXCLUDED_ROUND_COUNT = 1024, 8
 
 
 def get_max_gap_updates(member_count: int) -> int:
@@ -12,6 +14,11 @@ def get_max_gap_updates(member_count: int) -> int:
     trainable again. `member_count` counts all sites that were members during the wait.
     """
     return max(2 * member_count - 1, member_count + ROUTE_LENGTH)
+
+
+def get_max_excluded_turns(member_count: int) -> int:
+    """Return the most turns by which a time off the route adds to `get_max_gap_updates`."""
+    return max(MAX_EXCLUDED_TURN_COUNT, MAX_EXCLUDED_ROUND_COUNT * member_count)
 
 
 def get_max_gap_hops(member_count: int, max_path_hops: int, pass_count: int = 0) -> int:

@@ -4,11 +4,11 @@ A site that delays the token runs up a debt, which the walk's time pays off. The
 debts, so every site knows who is off the route, and no site has to diagnose itself.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 
 from parallax_walk.protocol.records import Holder
-from parallax_walk.walk.state import MAX_PENALTY_COUNT, Penalty, WalkState
+from parallax_walk.walk.state import MAX_PENALTY_COUNT, Evidence, Exclusion, Penalty, WalkState
 
 # A delay is paid off after this many times its duration, which leaves the walk 97% of its rate.
 DEBT_FACTOR = 32
@@ -18,6 +18,8 @@ MAX_EXCLUSION_MS = 600_000
 FREE_DELAY_MS, FIRST_EXCLUSION_MS = 5_000, 60_000
 # A delay that another site, or an outage, may have caused is charged as at most this.
 MAX_UNCERTAIN_DELAY_MS = 4_000
+# Charges for consecutive turns of a site are at most this many rounds apart.
+MAX_REPETITION_ROUND_COUNT = 2
 
 
 def charge_delay(
@@ -27,11 +29,13 @@ def charge_delay(
     now_ms: int,
     has_failed: bool = False,
     is_unstable: bool = False,
+    is_uncertain: bool = False,
 ) -> WalkState:
     """Return `state` after the process `holder` has delayed the token, at the walk's `now_ms`.
 
     A visit that `has_failed` has cost its site a turn, and its trainer is replaced.
     A site that `is_unstable` has stalled before, so no delay of it is a first one.
+    A delay `is_uncertain` unless it arose in the site's own visit. Call `end_exclusions` next.
     """
     debts = {item.holder: item for item in state.penalties if item.paid_at_ms > now_ms}
     previous = debts.pop(holder, None)
@@ -46,15 +50,76 @@ def charge_delay(
         paid_at_ms = now_ms + debt_ms
     penalties = [*debts.values(), Penalty(holder, paid_at_ms, excluded_until_ms)]
     penalties.sort(key=lambda item: item.paid_at_ms)
-    return replace(state, penalties=tuple(penalties[-MAX_PENALTY_COUNT:]))
+    known = next((item for item in state.exclusions if item.site == holder.site), None)
+    is_excluded = previous is not None and previous.excluded_until_ms > now_ms
+    if not is_uncertain or (is_excluded and (known is None or known.evidence is Evidence.VISIT)):
+        evidence = Evidence.VISIT
+    elif previous and _is_only_recent_charge(state, holder.site):
+        evidence = Evidence.REPETITION
+    else:
+        evidence = Evidence.FAULT
+    first_slot = known.first_slot if known and is_excluded else 0
+    exclusion = Exclusion(holder.site, evidence, state.round, first_slot)
+    return _set_penalties(state, penalties[-MAX_PENALTY_COUNT:], [*state.exclusions, exclusion])
+
+
+def _is_only_recent_charge(state: WalkState, site: int) -> bool:
+    """Delays at several sites on the route point to a relay or a link between them and the rest."""
+    return {
+        item.site
+        for item in state.exclusions
+        if state.round - item.last_round <= MAX_REPETITION_ROUND_COUNT
+        and (item.site == site or not item.first_slot)
+    } == {site}
+
+
+def record_lost_turn(state: WalkState, site: int) -> WalkState:
+    """Return `state` after `site` lost its turn uncharged. Delays of others then prove less."""
+    exclusions = (item for item in state.exclusions if item.site == site or item.first_slot)
+    return replace(state, exclusions=tuple(exclusions))
+
+
+def end_exclusions(
+    state: WalkState, slot: int, now_ms: int, max_slot_count: int, has_fault: Callable[[int], bool]
+) -> WalkState:
+    """Return `state` for the record in `slot`, without the exclusions that end early. Debts stay.
+
+    Each ends after `max_slot_count` records. One that a fault of the site explains, according to
+    `has_fault`, ends with that fault.
+    """
+    if not (state.penalties or state.exclusions):
+        return state
+    exclusions, penalties = {item.site: item for item in state.exclusions}, []
+    for penalty in state.penalties:
+        site = penalty.holder.site
+        if penalty.excluded_until_ms > now_ms:
+            # Release 0.6.0 charges a site without listing it.
+            _, evidence, _, first_slot = exclusions.get(site, Exclusion(site))
+            is_faulty, first_slot = has_fault(site), first_slot or slot
+            if is_faulty and evidence is Evidence.REPETITION:
+                evidence = Evidence.FAULT
+            is_due = slot - first_slot >= max_slot_count
+            if is_due or (evidence is Evidence.FAULT and not is_faulty):
+                penalty, first_slot = penalty._replace(excluded_until_ms=0), 0
+            exclusions[site] = Exclusion(site, evidence, state.round, first_slot)
+        penalties.append(penalty)
+    return _set_penalties(state, penalties, exclusions.values())
 
 
 def remove_paid_penalties(state: WalkState, now_ms: int) -> WalkState:
     if not state.penalties or state.penalties[0].paid_at_ms > now_ms:
         return state
-    return replace(
-        state, penalties=tuple(item for item in state.penalties if item.paid_at_ms > now_ms)
-    )
+    penalties = [item for item in state.penalties if item.paid_at_ms > now_ms]
+    return _set_penalties(state, penalties, state.exclusions)
+
+
+def _set_penalties(
+    state: WalkState, penalties: Sequence[Penalty], exclusions: Iterable[Exclusion]
+) -> WalkState:
+    """Keep the last of `exclusions` for each site that has one of `penalties`."""
+    sites = {item.holder.site for item in penalties}
+    newest = {item.site: item for item in exclusions if item.site in sites}
+    return replace(state, penalties=tuple(penalties), exclusions=tuple(newest.values()))
 
 
 def find_exclusions(

@@ -1,6 +1,7 @@
 """The part of the token that describes the walk: the route, the round and the data positions."""
 
 from dataclasses import dataclass, field, replace
+from enum import IntEnum
 from functools import lru_cache
 from typing import Annotated, Any, NamedTuple
 
@@ -42,6 +43,28 @@ class Penalty(NamedTuple):
     excluded_until_ms: _Count
 
 
+class Evidence(IntEnum):
+    """What shows that the delays of a site are its own."""
+
+    # They arose within its visits.
+    VISIT = 0
+    # They recur in turn after turn, and at no other site.
+    REPETITION = 1
+    # Only a fault that it advertises. Without one it is on the route.
+    FAULT = 2
+
+
+class Exclusion(NamedTuple):
+    """What ends the time off the route earlier than the site's `Penalty` states."""
+
+    site: _SiteIndex
+    evidence: Evidence = Evidence.VISIT
+    # The last round in which the site was charged or off the route.
+    last_round: _Count = 0
+    # 0 while the site is on the route.
+    first_slot: _Count = 0
+
+
 @dataclass(frozen=True, slots=True)
 class WalkState:
     """`route[0]` holds the next slot, and `route_rounds[i]` is the round of `route[i]`.
@@ -68,6 +91,7 @@ class WalkState:
     pass_load: int = 0
     # As `data_positions`, in visits. Empty until a paced walk has had a visit of several steps.
     visit_counts: bytes = b""
+    exclusions: tuple[Exclusion, ...] = ()
     # The encoded fields that a later release has appended, which every holder passes on.
     unknown_fields: tuple[bytes, ...] = ()
 
@@ -96,6 +120,8 @@ class _EncodedState(msgspec.Struct, array_like=True):
     penalties: Annotated[tuple[Penalty, ...], msgspec.Meta(max_length=MAX_PENALTY_COUNT)] = ()
     pass_load: _Count = 0
     compressed_visit_counts: bytes = b""
+    # Omitted while it is empty and last. Release 0.6.0 passes it on unchanged.
+    exclusions: Annotated[tuple[Exclusion, ...], msgspec.Meta(max_length=MAX_PENALTY_COUNT)] = ()
 
 
 _DECODER = msgspec.msgpack.Decoder(_EncodedState)
@@ -155,9 +181,11 @@ def encode_walk_state(state: WalkState) -> bytes:
         pass_load=state.pass_load,
         compressed_visit_counts=state.visit_counts
         and _compress_counts(state.visit_counts, planned, state.route),
+        exclusions=state.exclusions,
     )
     unknown_fields = map(msgspec.Raw, state.unknown_fields)
-    return msgspec.msgpack.encode((*msgspec.structs.astuple(encoded), *unknown_fields))
+    fields = (*msgspec.structs.astuple(encoded), *unknown_fields)
+    return msgspec.msgpack.encode(fields if fields[-1] != () else fields[:-1])
 
 
 @lru_cache(maxsize=8)
@@ -189,6 +217,7 @@ def decode_walk_state(data: bytes) -> WalkState:
         encoded.penalties,
         encoded.pass_load,
         visit_counts,
+        encoded.exclusions,
         tuple(map(bytes, _FIELD_DECODER.decode(data)[len(encoded.__struct_fields__) :])),
     )
 

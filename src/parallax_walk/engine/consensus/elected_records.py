@@ -9,13 +9,14 @@ from parallax_walk.engine.visits.committee import (
     create_committee,
     create_next_committee,
 )
+from parallax_walk.engine.visits.delays import limit_exclusions
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.committees import get_committee_size
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.records import Committee, Entry, Kind, Record
 from parallax_walk.protocol.state import Candidacy
-from parallax_walk.walk.penalties import MAX_UNCERTAIN_DELAY_MS, charge_delay
+from parallax_walk.walk.penalties import MAX_UNCERTAIN_DELAY_MS, charge_delay, record_lost_turn
 from parallax_walk.walk.placement import complete_committee
 from parallax_walk.walk.state import WalkState, encode_walk_state
 
@@ -43,13 +44,13 @@ def plan_repaired_walk(
     )
     schedule = Schedule(context, chain.entries[-1])
     walk, holder = schedule.walk, parent.next_holder
-    if (
-        holder
-        and context.topology.is_running(holder)
-        and _is_holder_at_fault(context, parent, stall_s)
-    ):
+    if holder and context.topology.is_running(holder):
+        if not _is_holder_at_fault(context, parent, stall_s):
+            return schedule.plan_walk(record_lost_turn(walk, holder.site), view, has_failed)
         delay_ms = min(round(1000 * stall_s), MAX_UNCERTAIN_DELAY_MS)
-        walk = charge_delay(walk, holder, delay_ms, parent.walk_time_ms + round(1000 * stall_s))
+        now_ms = parent.walk_time_ms + round(1000 * stall_s)
+        walk = charge_delay(walk, holder, delay_ms, now_ms, is_uncertain=True)
+        walk = limit_exclusions(context, walk, parent.slot + 1, now_ms)
     return schedule.plan_walk(walk, view, has_failed)
 
 

@@ -86,7 +86,7 @@ class HolderRole:
         if self._is_blocked_by_disk(turn):
             self._resign(turn, "the disk has failed")
             return
-        turn.delays.record_poll(self._reservations.is_result_waiting)
+        turn.delays.record_poll(self._reservations.awaits_witnesses)
         turn.enforce_deadline()
         if turn.is_idle:
             if self._can_commit_soon():

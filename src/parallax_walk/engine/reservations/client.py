@@ -52,6 +52,13 @@ class Reservations:
             self._permit, self._permit_offset = ReleasePermit(), step_offset
         return self._permit
 
+    @property
+    def awaits_witnesses(self) -> bool:
+        """Whether a private visit must wait for a round, to start or to release its result."""
+        is_read = self._replica.has_rejoined and self.stored.is_current
+        is_private = self._context.manifest.training.privacy.enabled
+        return self.is_result_waiting or (is_private and not is_read)
+
     def read_reservation(self) -> Reading | None:
         """Return None until the table is complete as of a round after this process's start."""
         if not self.stored.is_current:

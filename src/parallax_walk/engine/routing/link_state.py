@@ -48,7 +48,9 @@ class LinkState:
 
     def advertise(self, **fields: Any) -> None:
         """Update this site's advertisement, and flood it if it changed."""
-        fields["slow_links"] = self._context.network.throughput.slow_links
+        throughput = self._context.network.throughput
+        throughput.record_site_rate(self._topology.get_measured_rate(self._own.site))
+        fields["slow_links"] = throughput.slow_links
         if fields.items() <= self._own_fields.items():
             self._limiter.withdraw_hints(fields.keys())
             return

@@ -22,6 +22,8 @@ FAST_FRAME_RATIO, RUN_TIMEOUT_S = 4, 10.0
 # A rate holds for this long after its last measurement, because an avoided link gives none. The
 # time doubles, up to the limit, whenever the link is slow again soon after it.
 LIFETIME_S, MAX_LIFETIME_S = 120.0, 960.0
+# A rate outlasts its cause, so it counts against its site only this long after evidence for it.
+EVIDENCE_LIFETIME_S = 15.0
 
 # Pairs of a neighbor and the measured bytes per second from it.
 SlowLinks = tuple[tuple[int, float], ...]
@@ -48,7 +50,17 @@ class ThroughputMonitor:
         self._rates: dict[int, float] = {}
         self._measured_at = -math.inf
         self._stalled_at = -math.inf
+        self._site_rate, self._evidence_at = math.inf, -math.inf
         self.slow_links: SlowLinks = ()
+
+    def record_site_rate(self, bytes_per_s: float) -> None:
+        """Note the rate that follows for this site from its own and its neighbors' measurements."""
+        if bytes_per_s != self._site_rate:
+            self._site_rate, self._evidence_at = bytes_per_s, self._clock.get_time()
+
+    def has_recent_evidence(self) -> bool:
+        """Return whether this site's links have lately been measured as slow, or again."""
+        return self._clock.get_time() - self._evidence_at < EVIDENCE_LIFETIME_S
 
     def has_new_single_link(self) -> bool:
         """Return whether one link, which paths avoid from now on, explains a recent delay."""
@@ -95,7 +107,7 @@ class ThroughputMonitor:
             self._clock.call_later(link.lifetime_s, lambda: self._expire_rate(neighbor, link))
             self._rates[neighbor], self._measured_at = bytes_per_s, now
             self.slow_links = tuple(sorted(self._rates.items()))
-        link.expires_at = now + link.lifetime_s
+        link.expires_at, self._evidence_at = now + link.lifetime_s, now
 
     def _expire_rate(self, neighbor: int, link: _Link) -> None:
         if (remaining_s := link.expires_at - self._clock.get_time()) > 1:

@@ -1,16 +1,40 @@
 """Measuring for how long a turn has delayed the token, and deciding which site that counts for."""
 
+import math
+
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.routing.network import CONTROL_SIZE
 from parallax_walk.engine.visits.pass_time import MAX_PROTECTED_SLOWDOWN
 from parallax_walk.engine.visits.schedule import Schedule
-from parallax_walk.walk.penalties import MAX_UNCERTAIN_DELAY_MS, charge_delay
+from parallax_walk.walk.bounds import get_max_excluded_turns
+from parallax_walk.walk.penalties import MAX_UNCERTAIN_DELAY_MS, charge_delay, end_exclusions
 from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE
 from parallax_walk.walk.state import WalkState
 
 # A delay counts if it exceeds this and a typical turnaround. That of an unstable site counts if it
 # exceeds the time between updates.
 MIN_DELAY_S = 0.75
+
+
+def limit_exclusions(context: Context, walk: WalkState, slot: int, now_ms: int) -> WalkState:
+    """Return `walk` for the record in `slot`, after all charges of that record."""
+    topology, known = context.topology, context.topology.advertisements
+
+    def has_fault(site: int) -> bool:
+        item = known.get(site)
+        return item is not None and (
+            item.is_unstable
+            or item.has_slow_disk
+            # A link that only this end finds congested may lead to a suspended neighbor.
+            or any(
+                other in known and site in known[other].congested_neighbors
+                for other in item.congested_neighbors
+            )
+            or topology.get_measured_rate(site) < math.inf
+        )
+
+    max_slot_count = get_max_excluded_turns(len(topology.static_view.members))
+    return end_exclusions(walk, slot, now_ms, max_slot_count, has_fault)
 
 
 class DelayMeter:
@@ -34,7 +58,8 @@ class DelayMeter:
             if site in advertisements and advertisements[site].is_unstable:
                 self._handoff_s[site] = handoff_s
                 break
-        if schedule.has_lookahead and schedule.has_slow_links(context.site):
+        has_evidence = context.network.throughput.has_recent_evidence()
+        if schedule.has_lookahead and has_evidence and schedule.has_slow_links(context.site):
             # The token crosses these links twice.
             transfer_s = 2 * CONTROL_SIZE / context.topology.get_measured_rate(context.site)
             self._handoff_s[context.site] = max(self._handoff_s.get(context.site, 0.0), transfer_s)
@@ -74,16 +99,18 @@ class DelayMeter:
             if site == slower_site and not context.network.throughput.has_new_single_link():
                 link_s += sum(self._waits_s.values())
             delay_s = min(max(0.0, link_s), MAX_UNCERTAIN_DELAY_MS / 1000)
-            if site == context.site:
-                delay_s += max(0.0, self._visit_delay_s - diff_size / rate)
+            visit_s = max(0.0, self._visit_delay_s - diff_size / rate) * (site == context.site)
+            delay_s += visit_s
             is_unstable = site in self._handoff_s
             schedule = self._schedule
             min_delay_s = max(MIN_DELAY_S, schedule.turnaround_s)
             if delay_s > (
                 schedule.turnaround_s / (schedule.depth + 1) if is_unstable else min_delay_s
             ):
-                holder = context.topology.get_holder(site)
+                holder, delay_ms = context.topology.get_holder(site), round(1000 * delay_s)
+                # A suspension lengthens a visit too, and that exclusion ends with its cause.
+                is_uncertain = visit_s <= min_delay_s or (is_unstable and not has_failed)
                 walk = charge_delay(
-                    walk, holder, round(1000 * delay_s), now_ms, has_failed, is_unstable
+                    walk, holder, delay_ms, now_ms, has_failed, is_unstable, is_uncertain
                 )
-        return walk
+        return limit_exclusions(context, walk, self._schedule.record.slot + 1, now_ms)
