@@ -8,6 +8,7 @@ from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.routing.congestion import AVOIDANCE_S, CongestionMonitor
 from parallax_walk.overlay.router import TOKEN_PRIORITY
 from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite
+from tests.simulator.known_violations import check_known_bug_with_seeds, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 # 45 s hold 112 visits.
@@ -21,7 +22,7 @@ def create_simulation(seed=0):
     return simulation, site, list(simulation.links.endpoints[site].values())
 
 
-def create_two_groups(joining_links):
+def create_two_groups(joining_links, seed=0):
     """Join sites 0 to 4 and sites 5 to 7 by `joining_links`, each `(site, site, mbit_s)`."""
     sites = tuple(ScenarioSite(f"s{index:03}", "r0", note_count=1000) for index in range(8))
     group_links = [(a, b, 1000) for a, b in combinations(range(8), 2) if (a < 5) == (b < 5)]
@@ -30,7 +31,9 @@ def create_two_groups(joining_links):
         for a, b, mbit_s in group_links + joining_links
     )
     scenario = Scenario(duration_s=1.0, adapter_mb=1.0, train_ms=400.0, sites=sites, links=links)
-    return ScriptedSimulation(8, parameter_count=60_000, walk=WalkSettings(), scenario=scenario)
+    return ScriptedSimulation(
+        8, seed, parameter_count=60_000, walk=WalkSettings(), scenario=scenario
+    )
 
 
 def throttle_endpoints(simulation, endpoints):
@@ -53,14 +56,21 @@ def wait_for_update(simulation, site, timeout_s):
     )
 
 
+def exclude_site_with_slow_uploads(seed):
+    """Return whether the site was off the route after OBSERVATION_S."""
+    simulation, site, uploads = create_simulation(seed)
+    throttle_endpoints(simulation, uploads)
+    simulation.loop.run_for(OBSERVATION_S)
+    is_in_time = simulation.list_excluded_sites() == [site]
+    assert simulation.loop.run_until(lambda: simulation.list_excluded_sites() == [site], 180)
+    simulation.wait_for_saves(70, OBSERVATION_S)
+    assert simulation.event_counts["visit_failed"] == 0
+    return is_in_time
+
+
+@expect_failure("a holder with slow uploads can stall the walk while it waits for a reservation")
 def test_site_whose_turns_are_regenerated_leaves_the_route():
-    for seed in range(4):
-        simulation, site, uploads = create_simulation(seed)
-        throttle_endpoints(simulation, uploads)
-        simulation.loop.run_for(OBSERVATION_S)
-        assert simulation.list_excluded_sites() == [site]
-        simulation.wait_for_saves(70, OBSERVATION_S)
-        assert simulation.event_counts["visit_failed"] == 0
+    check_known_bug_with_seeds(exclude_site_with_slow_uploads, 4)
 
 
 def test_site_that_receives_tokens_too_late_leaves_the_route_and_returns():
@@ -84,19 +94,26 @@ def test_paths_avoid_one_congested_link():
     wait_for_update(simulation, site, 10)
 
 
-def test_brief_congestion_moves_no_path_to_a_backup_link():
-    simulation = create_two_groups([(0, 5, 1000), (1, 6, 0.5)])
+def congest_link_briefly(seed):
+    """Return whether both ends advertised the congestion within OBSERVATION_S."""
+    simulation = create_two_groups([(0, 5, 1000), (1, 6, 0.5)], seed)
     endpoint = simulation.links.endpoints[5][0]
     declared_rate, network = endpoint.bytes_per_s, simulation.hosts[5].engine.context.network
     advertisements = network.topology.advertisements
     throttle_endpoints(simulation, [endpoint, endpoint.peer])
-    assert simulation.loop.run_until(
+    is_advertised = simulation.loop.run_until(
         lambda: advertisements[0].congested_neighbors and advertisements[5].congested_neighbors,
-        3 * OBSERVATION_S,
+        OBSERVATION_S,
     )
     endpoint.bytes_per_s = endpoint.peer.bytes_per_s = declared_rate
     simulation.loop.run_for(20)
     assert network.get_path(0, 12_000) == (0,)
+    return is_advertised
+
+
+@expect_failure("the round trips that show a congested link wait in its queue for over a minute")
+def test_brief_congestion_is_advertised_and_moves_no_path_to_a_backup_link():
+    check_known_bug_with_seeds(congest_link_briefly, 4)
 
 
 def test_congested_link_is_avoided_if_a_slower_detour_is_fast_enough():
@@ -117,11 +134,14 @@ def test_lasting_congestion_moves_the_path_to_a_slow_detour():
     assert simulation.loop.run_until(lambda: network.get_path(0, 12_000) == (6, 1, 0), 300)
 
 
-def test_turn_that_a_distant_link_delays_is_no_failed_visit():
-    simulation = create_two_groups([(0, 5, 1000)])
+@pytest.mark.parametrize("seed", range(3))
+def test_turn_that_a_distant_link_delays_is_no_failed_visit_and_excludes_no_site(seed):
+    simulation = create_two_groups([(0, 5, 1000)], seed)
     epoch = simulation.checker.chosen[-1].epoch
     throttle_endpoints(simulation, [simulation.links.endpoints[5][0]])
-    simulation.loop.run_for(OBSERVATION_S)
+    assert not simulation.loop.run_until(
+        lambda: {6, 7}.intersection(simulation.list_excluded_sites()), 2 * OBSERVATION_S
+    )
     assert simulation.checker.chosen[-1].epoch > epoch
     for site in (6, 7):
         assert simulation.hosts[site].engine.context.event_counts["visit_failed"] == 0

@@ -1,6 +1,8 @@
 """Disks that are slow, hang, or fail reads, deletions or large writes."""
 
 import asyncio
+from itertools import pairwise
+from statistics import fmean
 from unittest.mock import Mock
 
 import pytest
@@ -14,6 +16,7 @@ from parallax_walk.node import backend
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import find_snapshot_name, get_blob_name, parse_blob_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
+from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -182,16 +185,20 @@ def test_holder_that_lacks_the_staged_version_does_not_cancel_its_evaluation():
 
 
 @pytest.mark.parametrize("delay_s", [5, 12])
+@expect_failure("a witness round waits behind the queued weights of the slow disk")
 def test_walk_advances_at_the_pace_of_a_slow_disk_that_every_quorum_needs(delay_s):
     simulation = ScriptedSimulation(3, walk=WalkSettings(publish_interval_s=120.0))
     delay_writes(simulation, 2, delay_s)
     before, replica = simulation.checker.chosen[-1], simulation.hosts[0].engine.replica
+    witnessed_steps = [simulation.get_status(0).step]
     for _ in range(6):
         step = replica.anchor.step
         simulation.loop.run_for(6 * delay_s)
         assert replica.anchor.step > step
-        assert simulation.get_status(0).step >= step
+        witnessed_steps.append(simulation.get_status(0).step)
+        assert witnessed_steps[-1] >= step
     assert simulation.checker.chosen[-1].epoch == before.epoch
+    check_known_bug(all(a < b for a, b in pairwise(witnessed_steps)), witnessed_steps)
 
 
 def test_vote_of_a_slow_disk_that_becomes_required_overtakes_its_backlog():
@@ -215,14 +222,8 @@ def test_stall_names_the_slow_disk_that_every_quorum_needs():
     assert "check the disks of s002" in simulation.get_pause(0).reason
 
 
-SLOW_ROUNDS = pytest.mark.xfail(strict=True, reason="a version waits for rounds on the slow disk")
-
-
-@pytest.mark.parametrize(
-    ("site_count", "delay_s", "min_count"), [(5, 0.7, 24), (5, 4, 20), (4, 1.4, 2)]
-)
+@pytest.mark.parametrize(("site_count", "delay_s", "min_count"), [(5, 0.7, 24), (5, 4, 20)])
 def test_slow_disk_does_not_hold_up_verdicts(site_count, delay_s, min_count):
-    """Of four sites, every certificate and every witness round needs the slow one."""
     simulation = ScriptedSimulation(site_count, walk=WalkSettings(publish_interval_s=2.0))
     delay_writes(simulation, 1, delay_s)
     simulation.loop.run_for(20)
@@ -231,15 +232,21 @@ def test_slow_disk_does_not_hold_up_verdicts(site_count, delay_s, min_count):
     assert simulation.event_counts["version_published"] >= count + min_count
 
 
-@pytest.mark.parametrize("max_interval_s", [25, pytest.param(20, marks=SLOW_ROUNDS)])
-def test_mean_interval_of_versions_with_a_slow_disk_in_every_quorum(max_interval_s):
-    """The count in a single minute would depend on its phase."""
-    simulation = ScriptedSimulation(4, walk=WalkSettings(publish_interval_s=2.0))
-    delay_writes(simulation, 1, 1.4)
-    simulation.loop.run_for(20)
-    count = simulation.event_counts["version_published"]
-    simulation.loop.run_for(300)
-    assert simulation.event_counts["version_published"] >= count + 300 / max_interval_s
+@expect_failure("a version waits for rounds on the slow disk")
+def test_slow_disk_in_every_quorum_leaves_three_versions_a_minute():
+    """Of four sites, every certificate and every witness round needs the slow one."""
+    minute_counts = []
+    for seed in range(3):
+        simulation = ScriptedSimulation(4, seed, walk=WalkSettings(publish_interval_s=2.0))
+        delay_writes(simulation, 1, 1.4)
+        simulation.loop.run_for(20)
+        counts = [simulation.event_counts["version_published"]]
+        for _ in range(5):
+            simulation.loop.run_for(60)
+            counts.append(simulation.event_counts["version_published"])
+        minute_counts += [after - before for before, after in pairwise(counts)]
+    assert min(minute_counts) >= 2 and fmean(minute_counts) >= 60 / 25
+    check_known_bug(fmean(minute_counts) >= 3, minute_counts)
 
 
 def test_election_waits_for_a_slow_disk_that_every_quorum_needs():

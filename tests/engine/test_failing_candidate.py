@@ -13,6 +13,7 @@ from tests.simulator.test_turn_endings import wait_for_event
 
 def drop_weights(simulation, site, shows_progress):
     engine = simulation.hosts[site].engine
+    simulation.checker.faults.faulty_sites.add(site)
     for message_type in (DiffChunk, WeightsChunk):
         engine.context.network._handlers[message_type].clear()
     engine.weights.observe_proposal = lambda *_: None
@@ -67,7 +68,7 @@ def test_holder_that_cannot_receive_a_version_leaves_the_rollback_to_another(tra
 
 
 def drop_sent_weights(simulation, site):
-    simulation.checker.eligibility.slowness.has_hidden_fault = True
+    simulation.checker.faults.faulty_sites.add(site)
     for other in simulation.list_others([site]):
         for message_type in (DiffChunk, StagedChunk, WeightsChunk):
             handlers = simulation.hosts[other].engine.context.network._handlers[message_type]

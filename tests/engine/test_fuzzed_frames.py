@@ -34,11 +34,16 @@ from parallax_walk.protocol.messages import (
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.protocol.reservations import Guarantee
 from parallax_walk.status import PauseCause
+from parallax_walk.testbed.checks.checker import check_ancestor
+from parallax_walk.testbed.simulator import history
 from parallax_walk.testbed.simulator.authority import SimulatedAuthority
+from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.liveness import check_liveness
 from parallax_walk.testbed.simulator.schedule import draw_schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.witnesses import WitnessChecker
+from tests.simulator.known_violations import check_known_bug, expect_failure
 
 SITE_COUNT = 8
 INTEGERS = (-(2**63), -1, 0, 1, SITE_COUNT, 1000, 2**31, 2**63 - 1, 2**64 - 1)
@@ -200,21 +205,37 @@ def test_nonsensical_messages_raise_no_exception_and_the_walk_continues(monkeypa
     assert check_liveness(simulation, set())
 
 
-@pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize(
-    ("message_type", "deceived_check"),
-    [
-        (Witnessed, "witnesses.WitnessChecker.check_quorum"),
-        (StartNotice, "history.check_ancestor"),
-    ],
-)
-def test_forged_claims_do_not_stop_the_walk(monkeypatch, message_type, deceived_check, seed):
-    network = FuzzedNetwork(monkeypatch, seed)
-    monkeypatch.setattr(f"parallax_walk.testbed.simulator.{deceived_check}", lambda *_: ())
-    for _ in range(MUTATION_COUNT):
-        sender, receiver, frame = network.choose_frame(message_type)
-        network.deliver_frame(sender, receiver, mutate_message(frame, network.random))
-    assert check_liveness(network.simulation, set())
+@expect_failure("a site believes a claim that carries no proof")
+@pytest.mark.parametrize("message_type", [Witnessed, StartNotice])
+def test_forged_claims_deceive_no_site_and_do_not_stop_the_walk(monkeypatch, message_type):
+    """Only the violation that the forged message causes is deferred."""
+    violations, check_quorum = [], WitnessChecker.check_quorum
+
+    def defer_quorum_violation(*arguments):
+        try:
+            check_quorum(*arguments)
+        except ViolationError as error:
+            violations.append(error)
+
+    if message_type is Witnessed:
+        monkeypatch.setattr(WitnessChecker, "check_quorum", defer_quorum_violation)
+    else:
+        monkeypatch.setattr(
+            history, "check_ancestor", lambda *x: violations.extend(check_ancestor(*x)) or ()
+        )
+    for seed in range(12):
+        network = FuzzedNetwork(monkeypatch, seed)
+        try:
+            for _ in range(4 * MUTATION_COUNT):
+                sender, receiver, frame = network.choose_frame(message_type)
+                network.deliver_frame(sender, receiver, mutate_message(frame, network.random))
+            assert check_liveness(network.simulation, set())
+        except ViolationError as error:
+            # The record copies a forged `grid_multiple`, after which no replay is possible.
+            if message_type is not StartNotice or "replaying the ledger" not in str(error):
+                raise
+            violations.append(error)
+        check_known_bug(not (seed and violations), violations)
 
 
 def test_forged_ledger_rows_do_not_stop_the_walk_or_skip_the_ledger(monkeypatch):

@@ -64,6 +64,7 @@ def test_hung_disk_ends_a_visit_that_waits_for_its_charge():
 def test_slow_budget_disk_alone_takes_less_than_a_third_of_the_walk_time():
     simulation, charge_s, duration_s = create_private_simulation(), 10.0, 60.0
     host = simulation.hosts[1]
+    simulation.checker.faults.faulty_sites.add(1)
     host.trainer.start_visit = partial(
         simulation.loop.call_later, charge_s, host, host.trainer.start_visit
     )

@@ -41,6 +41,7 @@ def stop_source_at_request(simulation):
 
 
 def silence_source(simulation):
+    simulation.checker.faults.faulty_sites.add(simulation.source)
     simulation.traffic.is_lost = lambda site, neighbor, message: (
         isinstance(message, StoredDiffChunk)
         and message.weights_hash == simulation.record.weights_hash

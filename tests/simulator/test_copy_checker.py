@@ -5,6 +5,7 @@ import pytest
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.testbed.simulator.copies import (
     REPAIR_TIME_S,
+    CopyChecker,
     has_synced_weights,
     list_log_sites,
 )
@@ -12,6 +13,8 @@ from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.large_schedule import draw_large_schedule, draw_sweep_schedule
 from parallax_walk.testbed.simulator.log_loss import wait_for_backups
 from parallax_walk.testbed.simulator.runner import run_schedule
+from parallax_walk.testbed.simulator.schedule import RESOURCE_KINDS
+from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 SITE_COUNT = 21
@@ -27,7 +30,7 @@ def create_simulation(seed=0):
 
 
 def list_backup_sites(simulation):
-    return simulation.list_others(list_log_sites(simulation.checker.chosen[-1]))
+    return simulation.list_others(list_log_sites(simulation.checker.history.witnessed))
 
 
 def find_fatal_sites(simulation):
@@ -50,30 +53,34 @@ def find_fatal_sites(simulation):
 @pytest.mark.parametrize("fault", ["wipe", "restore", "removal"])
 def test_lost_backups_are_replaced_within_the_repair_time(fault):
     simulation = create_simulation()
-    backups = simulation.create_backups()
+    images = simulation.create_backups()
     simulation.wait_for_saves(10)
     sites = find_fatal_sites(simulation)
     if fault == "removal":
         assert all(map(simulation.authority.remove_site, sites))
     else:
         for site in sites:
-            backups[site].blobs = {}
+            images[site].blobs = {}
         if fault == "wipe":
             simulation.wipe_sites(sites)
         else:
-            simulation.restore_sites(sites, backups, "block_and_reboot")
+            simulation.restore_sites(sites, images, "block_and_reboot")
         simulation.start_sites(sites)
     wait_for_backups(simulation)
     simulation.wait_for_saves(10)
 
 
-def test_backup_with_wrong_bytes_is_no_copy():
+@pytest.mark.parametrize(
+    ("claim", "other_check"), [("saved", "check_witnessed"), ("witnessed", "check_save")]
+)
+def test_backup_with_wrong_bytes_is_no_copy(monkeypatch, claim, other_check):
     simulation = create_simulation()
+    monkeypatch.setattr(CopyChecker, other_check, lambda *arguments: None)
     simulation.checker.copies._check_kept_diffs = lambda *arguments: None
     for site in find_fatal_sites(simulation):
         disk = simulation.machines[site].disk
         disk.blobs = {name: blob[:-1] for name, blob in disk.blobs.items()}
-    with pytest.raises(ViolationError, match="has no backup outside the log"):
+    with pytest.raises(ViolationError, match=f"{claim} slot .* has no backup outside the log"):
         simulation.wait_for_saves(10)
 
 
@@ -107,14 +114,28 @@ def test_disk_that_was_once_wiped_is_no_copy_of_later_saves():
 
 
 def test_sweeps_have_many_schedules_in_the_default_mode():
-    schedules = [draw_sweep_schedule(seed) for seed in range(200)]
-    default = [item for item in schedules if item.walk == WalkSettings()]
-    assert len(default) > 60
-    assert all(len(item.scenario.sites) > 16 and item.lookahead_depth for item in default)
+    schedules = [draw_sweep_schedule(seed) for seed in range(300)]
+    large = [item for item in schedules if len(item.scenario.sites) > 16 and item.lookahead_depth]
+    assert sum(item.walk == WalkSettings() for item in large) > 90
+    assert any(fault.duration_s > 600 for x in large for fault in x.faults if fault.duration_s)
+    assert {fault.kind for item in large for fault in item.faults} >= {*RESOURCE_KINDS, "log_loss"}
+    assert any(item.callback_s for item in large)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checker misjudges a recovery")
-def test_loss_of_backups_and_then_of_the_log_loses_no_save():
-    for seed, kind in enumerate(2 * ("wipe", "restore", "remove_site")):
-        result = run_schedule(draw_large_schedule(seed, 21, (kind,)))
-        assert (result.violation, result.fault_counts["log_loss"]) == (None, 1)
+@pytest.mark.parametrize("seed", range(6))
+def test_loss_of_backups_and_then_of_the_log_loses_no_save(seed):
+    """Without the log, 21 members need a recovery and 24 can replace the acceptors."""
+    kind = ("wipe", "restore", "remove_site")[seed % 3]
+    result = run_schedule(draw_large_schedule(seed, 21 if seed < 4 else 24, (kind,)))
+    assert (result.violation, result.fault_counts["log_loss"]) == (None, 1)
+
+
+@expect_failure("above 16 members a receiver has only its own diffs")
+def test_recovery_keeps_the_saves_of_the_only_site_with_a_disk():
+    simulation = create_simulation()
+    saved = simulation.checker.saved.values()
+    record = [x for x in saved if x.next_holder.site in list_backup_sites(simulation)][-1]
+    simulation.wipe_sites(simulation.list_others([record.next_holder.site]))
+    simulation.start_sites(simulation.sites)
+    assert simulation.run_recover().may_have_lost_saved_updates
+    check_known_bug(simulation.checker.history.newest.has_retained(record))

@@ -1,5 +1,6 @@
 """The token ahead of its diffs, on the real engine with simulated trainers and links."""
 
+import re
 from collections import Counter
 
 import numpy as np
@@ -99,6 +100,12 @@ def test_update_with_a_wrong_hash_is_never_committed(monkeypatch):
         monkeypatch.undo()
         return hash_deltas(deltas + 1, *arguments)
 
+    def record_faulty_author(now, site, event, fields):
+        if event == "diff_rejected":
+            author = int(re.search(r"of s(\d+):", fields["cause"])[1])
+            simulation.checker.faults.faulty_sites.add(author)
+
+    simulation.listeners.append(record_faulty_author)
     monkeypatch.setattr(early_update, "hash_deltas", hash_other_deltas)
     # The checker replays every chosen record.
     simulation.wait_for_saves(30, timeout_s=80)

@@ -29,3 +29,12 @@ def test_site_that_never_trains(simulation):
     simulation.loop.run_for(2)
     with pytest.raises(ViolationError, match="site 0 is reachable and got no visit"):
         liveness.check_liveness(simulation, set())
+
+
+def test_exclusion_that_never_ends_meets_the_deadline(simulation, monkeypatch):
+    monkeypatch.setattr(liveness, "UPDATE_TIMEOUT_S", 8.0)
+    simulation.hosts[0].trainer.is_ready = lambda: False
+    simulation.checker.eligibility.has_penalty = lambda site: site == 0
+    simulation.loop.run_for(2)
+    with pytest.raises(ViolationError, match="site 0 has no update in"):
+        liveness.check_liveness(simulation, set())

@@ -24,10 +24,6 @@ def run_simulate_command(*arguments, hash_seed="0"):
 @pytest.mark.parametrize("seed", range(12))
 def test_mixed_faults_violate_nothing(seed):
     result = run_schedule(draw_schedule(seed))
-    if result.is_exempt:
-        # Exempt conflicts must stay rare.
-        assert result.violation is None
-        result = run_schedule(draw_schedule(seed + 100))
     assert (result.violation, result.is_exempt) == (None, False)
 
 

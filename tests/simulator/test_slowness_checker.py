@@ -3,14 +3,18 @@
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.visits import delays, early_turn
 from parallax_walk.engine.visits.outcome import Outcome
 from parallax_walk.protocol.records import Kind
 from parallax_walk.testbed.checks.checker import check_ancestor
 from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.fault_times import FAULT_MEMORY_S
+from parallax_walk.testbed.simulator.slowness import SlownessChecker
 from parallax_walk.walk import slowdowns
 from parallax_walk.walk.penalties import charge_delay
+from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -19,8 +23,12 @@ def create_simulation(site_count, depth):
     return ScriptedSimulation(site_count, lookahead_depth=depth, privacy=privacy)
 
 
-def test_healthy_site_that_always_passes(monkeypatch):
+@pytest.mark.parametrize("has_absent_site", [False, True])
+def test_healthy_site_that_always_passes(monkeypatch, has_absent_site):
     simulation, choose_outcome = create_simulation(6, 2), early_turn.EarlyTurn.choose_outcome
+    if has_absent_site:
+        simulation.stop_sites([5])
+        simulation.loop.run_for(FAULT_MEMORY_S + 5)
     monkeypatch.setattr(
         early_turn.EarlyTurn,
         "choose_outcome",
@@ -47,8 +55,29 @@ def test_healthy_site_that_is_charged(monkeypatch, depth):
 
 def test_all_sites_that_start_too_early(monkeypatch):
     monkeypatch.setattr(slowdowns, "get_start_distance", lambda *arguments: 6)
+    monkeypatch.setattr(SlownessChecker, "_check_age", lambda *arguments: None)
     with pytest.raises(ViolationError, match=r"median planned age is 6\.0 times"):
         create_simulation(8, 1).loop.run_for(10)
+
+
+def test_one_healthy_site_that_starts_too_early(monkeypatch):
+    get_distance = slowdowns.get_start_distance
+    monkeypatch.setattr(
+        slowdowns,
+        "get_start_distance",
+        lambda state, site, *x: 6 if site == 3 else get_distance(state, site, *x),
+    )
+    with pytest.raises(ViolationError, match="the healthy site 3 has an age of"):
+        create_simulation(8, 1).loop.run_for(10)
+
+
+@expect_failure("under lookahead a version is named by a linear checksum")
+def test_versions_have_cryptographic_hashes():
+    simulation = create_simulation(6, 2)
+    simulation.loop.run_for(4)
+    versions = {record.staged for record in simulation.checker.chosen if record.staged.step}
+    assert versions
+    check_known_bug(not any(is_linear_hash(item.weights_hash) for item in versions))
 
 
 def test_update_that_states_a_pass_which_the_ledger_lacks():

@@ -1,13 +1,12 @@
 """A site that is suspended again and again, each time too briefly for its links to time out."""
 
-import re
-
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.watchdog import SilenceTimeouts
 from parallax_walk.protocol.records import Kind
+from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -20,12 +19,9 @@ def suspend_repeatedly(simulation, site, count):
 
 
 def wait_for_return(simulation, site):
-    """Wait for the time that the site's status states, and for 15 s more."""
     checker, start = simulation.checker, simulation.checker.chosen[-1]
-    match = re.search(r"off the route for (\d+) s", simulation.get_status(site).trainer_error or "")
-    remaining_s = int(match[1]) if match else 0
     assert simulation.loop.run_until(
-        lambda: checker.last_update_positions[site] > start.position, remaining_s + 15
+        lambda: checker.last_update_positions[site] > start.position, 15
     )
     assert simulation.get_status(site).is_trainer_ready
 
@@ -51,6 +47,14 @@ def test_site_that_runs_almost_half_the_time_costs_the_walk_little():
     assert 1 in authors
 
 
+@expect_failure("a site whose suspensions delay each of its turns is off the route")
+def test_site_that_runs_almost_half_the_time_keeps_its_turns():
+    simulation = ScriptedSimulation(5, walk=WalkSettings())
+    suspend_sites(simulation, [1], 4, 1.85, 1.5)
+    authors = suspend_sites(simulation, [1], 8, 1.85, 1.5)
+    check_known_bug(authors.count(1) >= len(authors) // 5 - 1 > 0, authors)
+
+
 @pytest.mark.parametrize("suspended_count", [3, 5])
 def test_general_overload_takes_no_site_off_the_route(suspended_count):
     simulation = ScriptedSimulation(5, walk=WalkSettings())
@@ -67,7 +71,7 @@ def test_walk_avoids_a_site_with_short_suspensions():
     assert len(suspend_sites(simulation, [1], 15, 1.3, 0.02)) >= 44
 
 
-def test_walk_avoids_the_site_until_its_debt_is_paid():
+def test_walk_avoids_the_site_until_it_runs_steadily():
     simulation = ScriptedSimulation(7, link_offsets=(1, 2), walk=WalkSettings())
     checker = simulation.checker
     suspend_repeatedly(simulation, 1, 5)

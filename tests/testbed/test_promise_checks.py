@@ -187,6 +187,18 @@ def test_exclusion_needs_a_fault_of_the_site_and_shows_in_its_status(
     assert list(history.violations) == promises
 
 
+@pytest.mark.parametrize(("round_count", "promises"), [(250, []), (270, ["P5"])])
+def test_exclusion_has_a_bound_in_turns(simulation, round_count, promises):
+    records = create_records(simulation, [1, 2, 3, 4] * round_count)
+    error = "its turns delayed the token"
+    samples = [replace(create_sample(time), trainer_error=error) for time in (-1, 1, 1000)]
+    failure = {"site": "s000", "event": "visit_failed", "time": 0}
+    proposals = [item | {"time": item["time"] / 100} for item in create_proposals(records)[1:]]
+    history = History(statuses=samples)
+    check_visit_gaps(history, records, {1: simulation.manifest}, [failure, *proposals])
+    assert list(history.violations) == promises
+
+
 @pytest.mark.parametrize(("damage_count", "promises"), [(2, []), (3, ["pause"])])
 def test_no_update_follows_three_severely_damaged_versions(simulation, damage_count, promises):
     (parent, record), history = create_records(simulation, [0]), History()

@@ -55,14 +55,23 @@ def check_visit_gaps(
             episodes[site_id].setdefault((0.0, fault.episode_ended_at), fault.started_at)
     for index, site_id in enumerate(site_ids):
         fault_times = list(episodes[site_id].values())
-        absences[site_id] += [(0.0, first_time), *_list_exclusions(history, site_id, fault_times)]
-        gap = update_gap = removed_count = 0
+        absences[site_id].append((0.0, first_time))
+        exclusions = list(_list_exclusions(history, site_id, fault_times))
+        gap = update_gap = removed_count = excluded_count = 0
         for time, record in timed_records[1:]:
             sites = manifests[record.manifest_serial].sites
             is_absent = any(start <= time <= end for start, end in absences[site_id])
             if is_absent or index >= len(sites) or sites[index].removed:
+                gap = update_gap = excluded_count = 0
+            elif any(start <= time <= end for start, end in exclusions):
                 gap = update_gap = 0
+                if record.kind in TURN_KINDS:
+                    excluded_count = 0 if record.author == index else excluded_count + 1
+                    limit = max(1024, 8 * len(sites)) + _get_bound(len(sites))
+                    label = f"{site_id} stays off the route at {record}"
+                    history.check_condition(excluded_count != limit + 1, "P5", label)
             elif record.kind in TURN_KINDS:
+                excluded_count *= record.author != index
                 if not gap:
                     removed_count = sum(site.removed for site in sites)
                 gap += 1

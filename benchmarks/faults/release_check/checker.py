@@ -151,52 +151,53 @@ def get_distance(first: Entry, second: Entry) -> float:
     return max(abs(a - b) for a, b in zip(first["logprobs"], second["logprobs"], strict=True))
 
 
-def list_exclusions(history: History) -> list[Entry]:
-    return [
-        status
-        for status in history["status"]
-        if "off the route" in (status["trainer_error"] or "") or status["is_storage_slow"]
-    ]
-
-
 def list_turn_gaps(history: History) -> Iterator[tuple[int, str, int]]:
-    """Yield the turns, site and last slot of each wait that the bound covers.
+    """Yield the turns, site and last slot of each wait in which no fault affected the site."""
+    return (wait[:3] for wait in list_waits(history) if not wait[3])
 
-    It covers no site that a fault affects, or whose status says that it is off the route.
+
+def list_waits(history: History) -> Iterator[tuple[int, str, int, bool]]:
+    """Yield the turns, site and last slot of each wait, and whether a fault affected the site.
+
+    The turns of an affected site count from the end of that episode. No status is an excuse.
     """
     proposed_at = {event["slot"]: event["time"] for event in history["log.proposed"]}
     turns = [row for row in history["row"] if row["kind"] in TURN_KINDS]
+    times = list(accumulate((proposed_at.get(row["slot"], 0.0) for row in turns), max))
     recoveries = [wait["time"] for wait in history["wait"]] + [math.inf]
-    site_count = len(history["end"][0]["site_ids"])
+    site_ids = history["end"][0]["site_ids"]
+    spent_sites = {e["site"] for e in history["log.privacy_charged"] if e["spent_share"] > 0.98}
     indexes: dict[str, int] = {}
-    exclusions = list_exclusions(history)
-    for index, row in enumerate(turns):
-        site = row["author"]
+    # Every site with a budget still waits at the end.
+    open_waits = [(len(turns) - 1, site) for site in site_ids if turns and site not in spent_sites]
+    for index, site in [*enumerate(row["author"] for row in turns), *open_waits]:
         previous_index, indexes[site] = indexes.get(site, 0), index
-        start = proposed_at.get(turns[previous_index]["slot"], 0.0)
-        end = proposed_at.get(row["slot"], math.inf)
         faults = [
-            fault
+            (fault["sites"], ended_at)
             for fault in history["fault"]
-            if fault["time"] < end and recoveries[bisect_left(recoveries, fault["time"])] > start
+            for ended_at in [recoveries[bisect_left(recoveries, fault["time"])]]
+            if fault["time"] < times[index] and ended_at > times[previous_index]
         ]
-        affected = {name for fault in faults for name in fault["sites"]}
-        if any(item["site_id"] == site and start < item["time"] < end for item in exclusions):
-            continue
+        affected = {name for sites, _ in faults for name in sites}
         neighbors = {e["neighbor"] for e in history["log.link_up"] if e["site"] == site}
-        if (
-            site not in affected
-            and len(neighbors - affected) > 1
-            and len(affected) < site_count / 3
-        ):
-            yield index - previous_index, site, row["slot"]
+        is_affected = bool(faults) and (
+            site in affected or len(neighbors - affected) < 2 or len(affected) >= len(site_ids) / 3
+        )
+        if is_affected:
+            previous_index = bisect_left(times, max(ended_at for _, ended_at in faults))
+        yield index - previous_index, site, turns[index]["slot"], is_affected
+
+
+def check_waits(history: History) -> Violations:
+    site_count = len(history["end"][0]["site_ids"])
+    for wait in list_waits(history):
+        excluded_count = max(1024, 8 * site_count) if wait[3] else 0
+        if wait[0] > max(2 * site_count - 1, site_count + 16) + excluded_count:
+            yield "P5", wait[:3]
 
 
 def check_progress(history: History) -> Violations:
-    site_count = len(history["end"][0]["site_ids"])
-    for gap in list_turn_gaps(history):
-        if gap[0] > max(2 * site_count - 1, site_count + 16):
-            yield "P5", gap
+    yield from check_waits(history)
     for wait in history["wait"]:
         if wait["pending"]:
             yield f"timeout of {wait['name']}", wait["pending"]
@@ -264,7 +265,6 @@ def summarize_history(history: History) -> dict[str, object]:
         "min_distance_between_versions": min(distances, default=None),
         "max_depth": max(status["lookahead_depth"] or 0 for status in history["status"]),
         "max_turn_gap": max(list_turn_gaps(history), default=None),
-        "excluded_sites": len({status["site_id"] for status in list_exclusions(history)}),
         "max_recovery_s": round(max(recoveries, default=0), 1),
         "replacements": len(history["log.committee_replaced"]),
         "rebuilds": len(history["log.weights_rebuilt"]),

@@ -1,7 +1,7 @@
 """An observer of every vote, commit, disk write, save and read, which checks P1 to P5."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from typing import Any
 
@@ -17,17 +17,22 @@ from parallax_walk.storage.layout import ACCEPTOR_KEY, WITNESS_KEY
 from parallax_walk.testbed.checks.checker import check_age_limits
 from parallax_walk.testbed.simulator.copies import CopyChecker, list_synced_weights
 from parallax_walk.testbed.simulator.disk import CorruptedBlob, SimulatedDisk
-from parallax_walk.testbed.simulator.eligibility import Eligibility
+from parallax_walk.testbed.simulator.eligibility import Eligibility, WaitingSites
 from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.fault_times import FaultTimes
 from parallax_walk.testbed.simulator.history import History, get_required_vote_count
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.survivors import SurvivorChecker
-from parallax_walk.testbed.simulator.thresholds import list_members
+from parallax_walk.testbed.simulator.thresholds import (
+    get_max_excluded_turns,
+    get_max_wait_turns,
+    list_members,
+)
 from parallax_walk.testbed.simulator.witnesses import WitnessChecker
 from parallax_walk.testbed.simulator.world import World
-from parallax_walk.walk.bounds import get_max_gap_updates
 
 MAX_REPEATED_VISIT_COUNT = 3
+CHANGE_EVENTS = ("fault", "node_stopped", "manifest_installed", "regenerated")
 _VOTE_DECODER = msgspec.msgpack.Decoder(tuple[str, bytes, Ballot])
 _STATE_DECODER = msgspec.msgpack.Decoder(AcceptorState)
 
@@ -40,7 +45,8 @@ class Checker:
         self._simulation = simulation
         self._hosts = hosts
         self.history = History(manifest, simulation.initial_weights)
-        self.eligibility = Eligibility(simulation, hosts)
+        self.faults = FaultTimes(simulation, hosts)
+        self.eligibility = Eligibility(simulation, hosts, self.faults)
         self.survivors = SurvivorChecker(self.history)
         self.witnesses = WitnessChecker(self.history, simulation.machines, simulation.manifests)
         self.copies = CopyChecker(simulation, self.history, self.witnesses)
@@ -67,9 +73,9 @@ class Checker:
         self._voters: dict[tuple[bytes, Ballot], set[int]] = {}
         # By boot id, accepted record and ballot, the synced files when one was found damaged.
         self._names_before_damage: dict[tuple[int, bytes, Ballot], set[str]] = {}
-        self._trainable_by_record: dict[bytes, frozenset[int]] = {}
-        # By record and site, the turns since the site's wait for the token began.
-        self._wait_counts: dict[bytes, list[int]] = {}
+        self._waiting_by_record: dict[bytes, WaitingSites] = {}
+        # By record and site, the turns since its wait began, for each of the `WaitingSites`.
+        self._wait_counts: dict[bytes, tuple[list[int], list[int]]] = {}
 
     @property
     def chosen(self) -> list[Record]:
@@ -77,6 +83,8 @@ class Checker:
         return self.history.newest.records
 
     def check_event(self, host: SimulatedHost, event: str, fields: Mapping[str, Any]) -> None:
+        if event in CHANGE_EVENTS:
+            self.faults.record_change(fields.get("duration_s") or 0.0)
         # A process can stop between creating a record and logging it.
         if event in ("proposed", "node_stopped"):
             self._note_records(host)
@@ -148,6 +156,7 @@ class Checker:
         if record.hash not in history.witnessed_hashes:
             self.witnesses.check_quorum(site, record)
             self._check_extends_witnessed(record, history.witnessed_heads[record.generation])
+            self.copies.check_witnessed(site, record, self._hosts[site].engine.context.manifest)
             for item in history.witness_record(record):
                 if item.kind is Kind.UPDATE:
                     self.last_update_positions[item.author] = item.position
@@ -334,7 +343,7 @@ class Checker:
                 if entry.record.author == host.site:
                     view = host.engine.context.topology.get_view()
                     waiting = self.eligibility.list_waiting_sites(view, entry)
-                    self._trainable_by_record[record_hash] = waiting
+                    self._waiting_by_record[record_hash] = waiting
 
     def _check_vote_is_durable(self, host: SimulatedHost, record: Record, ballot: Ballot) -> None:
         stored = host.store.synced_values.get(ACCEPTOR_KEY)
@@ -369,17 +378,28 @@ class Checker:
                 self._check_loss_was_announced(item, later)
 
     def _check_waits(self, record: Record) -> None:
-        """Check the bound for every site that could train, and that each author could reach."""
-        trainable = self._trainable_by_record.get(record.hash, frozenset())
-        counts = self._wait_counts.get(record.parent_hash) or [0] * len(self.last_update_positions)
-        waits = [count + (record.kind in (Kind.UPDATE, Kind.SKIP, Kind.PASS)) for count in counts]
-        wait = max(waits)
-        self.max_gap_updates = max(self.max_gap_updates, wait)
-        if self._is_sweep and wait > get_max_gap_updates(len(waits)):
-            raise ViolationError(f"P5: site {waits.index(wait)} waited for {wait} turns")
+        """Check the bounds for every site that could train, and that each author could reach."""
+        site_count = len(self.last_update_positions)
+        waiting = self._waiting_by_record.get(record.hash, WaitingSites())
+        on_route, ready = self._wait_counts.get(record.parent_hash) or 2 * ([0] * site_count,)
+        bound = get_max_wait_turns(site_count)
+        is_turn = record.kind in (Kind.UPDATE, Kind.SKIP, Kind.PASS)
+        self.max_gap_updates = max(self.max_gap_updates, max(on_route) + is_turn)
+        excluded_count = get_max_excluded_turns(site_count)
+        for counts, limit in ((on_route, bound), (ready, bound + excluded_count)):
+            if self._is_sweep and (wait := max(counts) + is_turn) > limit:
+                site = counts.index(max(counts))
+                raise ViolationError(f"P5: site {site} waited for {wait} turns")
         holder = self.chosen[record.slot - 1].next_holder
         holder_site = holder.site if holder else None
-        self._wait_counts[record.hash] = [
-            count if site in trainable and site != holder_site else 0
-            for site, count in enumerate(waits)
-        ]
+
+        def count_turn(counts: list[int], sites: Set[int]) -> list[int]:
+            return [
+                count + is_turn if site in sites and site != holder_site else 0
+                for site, count in enumerate(counts)
+            ]
+
+        self._wait_counts[record.hash] = (
+            count_turn(on_route, waiting.on_route),
+            count_turn(ready, waiting.ready),
+        )

@@ -4,7 +4,8 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Set
 
-from parallax_walk.protocol.records import Record
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.protocol.saves import get_diff_hash
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError
@@ -87,10 +88,20 @@ class CopyChecker:
         if needs_backup and not self._history.is_ancestor(record, self._backed_up):
             self._check_backups(site, record)
 
+    def check_witnessed(self, site: int, record: Record, manifest: Manifest) -> None:
+        """`site`, which has `manifest`, is the first to take `record` as witnessed."""
+        has_log = manifest.training.get_lookahead_depth(record.update_count) > 0
+        is_large = len(list_members(manifest)) > MAX_FULL_LOG_MEMBER_COUNT
+        first = self._list_recent_records(record)[0]
+        sites = (self._list_members(first) | self._list_members(record)) - list_log_sites(record)
+        if has_log and is_large and sites and record.kind in (Kind.UPDATE, Kind.PASS):
+            files = set().union(*(self._read_copies(item, record) for item in sites))
+            self._require_backup(files, record, f"site {site} has witnessed")
+
     def can_rebuild_without_log(self, record: Record) -> bool:
-        """Return whether the members' disks outside the current log yield `record`'s update."""
+        """Return whether the members' disks outside the witnessed log yield `record`'s update."""
         sites = list_members(self._simulation.manifest)
-        sites.difference_update(list_log_sites(self._history.newest.records[-1]))
+        sites.difference_update(list_log_sites(self._history.witnessed))
         machines = (item for item in self._simulation.machines if item.site in sites)
         files = set().union(*map(self._read_files, machines))
         return self._find_newest_copy(files, record, self._history.initial_hashes) is not None
@@ -152,17 +163,21 @@ class CopyChecker:
                 copies = self._read_copies(other, record)
                 files.update(file for file in copies if file[0] not in later_hashes)
             later_hashes.add(item.weights_hash)
-        copy = self._find_newest_copy(files, record, self._history.initial_hashes)
-        if copy is None and not self._list_members(records[-1]) <= list_log_sites(records[-1]):
-            proposed, missing = self._history.proposed, record
-            hashes = list_rebuildable_hashes(files, self._history.initial_hashes)
-            while (parent := proposed[missing.parent_hash]).weights_hash not in hashes:
-                missing = parent
-            raise ViolationError(
-                f"P2: site {site} saved slot {record.slot}, "
-                f"although slot {missing.slot} has no backup outside the log"
-            )
-        self._backed_up = copy or record
+        if not self._list_members(records[-1]) <= list_log_sites(records[-1]):
+            self._backed_up = self._require_backup(files, record, f"site {site} saved")
+
+    def _require_backup(self, files: set[WeightFile], record: Record, claim: str) -> Record:
+        """Return the newest record from `record` on that `files` yield."""
+        if copy := self._find_newest_copy(files, record, self._history.initial_hashes):
+            return copy
+        proposed, missing = self._history.proposed, record
+        hashes = list_rebuildable_hashes(files, self._history.initial_hashes)
+        while (parent := proposed[missing.parent_hash]).weights_hash not in hashes:
+            missing = parent
+        raise ViolationError(
+            f"P2: {claim} slot {record.slot}, "
+            f"although slot {missing.slot} has no backup outside the log"
+        )
 
     def _list_recent_records(self, record: Record) -> list[Record]:
         """Return the line of `record`, from the newest one `REPAIR_TIME_S` before it to the end."""

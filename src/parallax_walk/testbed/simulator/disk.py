@@ -43,7 +43,7 @@ class SimulatedDisk:
         # The values and blob names that survive a power loss.
         self.synced_values: dict[str, bytes] = {}
         self.unsynced_blob_names: set[str] = set()
-        self.is_full = False
+        self.is_full = self.is_read_failing = False
         self.counter = VolatileCounter()
         # Set on a disk that was restored by a file copy.
         self.has_changed_marker = False
@@ -140,6 +140,7 @@ class SimulatedDisk:
         return self.ledger_end
 
     def read_rows(self, first_slot: int, limit: int) -> list[LedgerRow]:
+        self._check_readable()
         slots = sorted([slot for slot in self.rows if slot >= first_slot])
         return [self.rows[slot] for slot in slots[:limit]]
 
@@ -180,6 +181,7 @@ class SimulatedDisk:
             self.write_blob(name, data)
 
     def read_blob(self, name: str) -> bytes:
+        self._check_readable()
         if name not in self.blobs:
             raise MissingBlobError(f"blob {name} does not exist")
         return bytes(self.blobs[name])
@@ -196,6 +198,10 @@ class SimulatedDisk:
 
     def reread_unlisted_files(self, deletes_damaged: bool) -> list[str]:
         return []
+
+    def _check_readable(self) -> None:
+        if self.is_read_failing:
+            raise StorageError("input/output error")
 
     def _check_space(self) -> None:
         if self.is_full:

@@ -1,5 +1,6 @@
 """The simulated clock, and the queue of everything that is due to happen."""
 
+from collections import deque
 from collections.abc import Callable, Iterator
 from heapq import heappop, heappush
 from itertools import count
@@ -31,6 +32,9 @@ class Process:
     def __init__(self) -> None:
         self.is_alive = True
         self.backlog: list[tuple[Callable[..., None], tuple[Any, ...]]] | None = None
+        # The CPU time of each callback, and those that wait for the CPU.
+        self.callback_s = 0.0
+        self.run_queue: deque[tuple[Callable[..., None], tuple[Any, ...]]] = deque()
 
     @property
     def is_running(self) -> bool:
@@ -64,7 +68,11 @@ class EventLoop:
                 raise ViolationError(f"liveness: busy loop in {callback.__qualname__}")
             self.now = due_at
             self.event_count += 1
-            if process is None or (process.is_alive and process.backlog is None):
+            if process is not None and (process.callback_s or process.run_queue):
+                process.run_queue.append((callback, args))
+                if len(process.run_queue) == 1:
+                    self.call_later(process.callback_s, None, self._run_queued_callback, process)
+            elif process is None or (process.is_alive and process.backlog is None):
                 try:
                     callback(*args)
                 except ProcessCrash:
@@ -72,6 +80,17 @@ class EventLoop:
             elif process.is_alive and process.backlog is not None:
                 process.backlog.append((callback, args))
         self.now = end
+
+    def _run_queued_callback(self, process: Process) -> None:
+        if not process.is_running:
+            if process.backlog is not None:
+                process.backlog += process.run_queue
+            process.run_queue.clear()
+            return
+        callback, args = process.run_queue.popleft()
+        if process.run_queue:
+            self.call_later(process.callback_s, None, self._run_queued_callback, process)
+        callback(*args)
 
     def run_until(self, condition: Callable[[], object], timeout_s: float) -> bool:
         """Return whether `condition`, evaluated ten times a second, held within `timeout_s`."""

@@ -1,5 +1,6 @@
 """Applies the faults of a schedule. No count of wipes or restores is ruled out."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from functools import cache, partial
@@ -153,6 +154,20 @@ class FaultInjector:
                 return lambda: setattr(machine.disk, "is_full", False)
             case "slow_disk":
                 return _set_attribute(machine, "disk_slowdown", random.choice([30, 300, 2000]), 1)
+            case "read_errors":
+                return _set_attribute(machine, "read_error_share", random.choice([0.1, 0.5, 1]), 0)
+            case "compute_errors":
+                share = random.choice([0.02, 0.3, 1])
+                return _set_attribute(machine, "compute_error_share", share, 0)
+            case "cpu_limit":
+                self._set_cpu_delay(site, random.choice([0.002, 0.01, 0.03]))
+                return partial(self._set_cpu_delay, site, 0.0)
+            case "slow_link":
+                endpoints = list(simulation.links.endpoints[site].values())
+                count = min(len(endpoints), random.choice([1, len(endpoints)]))
+                endpoints = random.sample(endpoints, count)
+                _set_link_rates(endpoints, random.choice([3e3, 3e4]))
+                return partial(_set_link_rates, endpoints, math.inf)
             case "message_faults":
                 loss, duplication, delay = (random.choice([0, 0.05, 0.4]) for _ in range(3))
                 faults = MessageFaults(loss, duplication, delay, random.choice([0.05, 1, 8]))
@@ -160,7 +175,7 @@ class FaultInjector:
                 return partial(_discard_key, simulation.links.message_faults, site)
             case "clock_jump":
                 host.clock_offset_s += random.choice([1, 10, 1e4]) * random.random()
-                simulation.checker.eligibility.slowness.record_suspension(host.site)
+                simulation.checker.faults.record_suspension(host.site)
                 return lambda: None
             case "hung_trainer":
                 return _set_attribute(machine, "is_trainer_hung", True, False)
@@ -185,6 +200,10 @@ class FaultInjector:
             machine.wipe_disk(simulation.create_disk(), self._loop.now)
             machine.disk.blobs = blobs
         return undo
+
+    def _set_cpu_delay(self, site: int, delay_s: float) -> None:
+        self._simulation.machines[site].cpu_delay_s = delay_s
+        self._simulation.hosts[site].update_cpu_time()
 
     def _drain_site(self, site: int, is_reboot: bool) -> None:
         if not self._is_ended:
@@ -259,6 +278,11 @@ class FaultInjector:
 def _set_attribute(owner: object, name: str, value: object, normal_value: object) -> Undo:
     setattr(owner, name, value)
     return partial(setattr, owner, name, normal_value)
+
+
+def _set_link_rates(endpoints: list[Endpoint], max_bytes_per_s: float) -> None:
+    for end in (*endpoints, *(item.peer for item in endpoints)):
+        end.bytes_per_s = min(end.declared_bytes_per_s, max_bytes_per_s)
 
 
 def _discard_key(mapping: dict[int, Any], key: int) -> None:

@@ -72,8 +72,6 @@ class Lineage:
                 weights_hash = record.weights_hash
         elif record.kind is Kind.RECOVER and record.weights_hash in self._weights:
             weights_hash = record.weights_hash
-            slots = [item.slot for item in self.records if item.weights_hash == weights_hash]
-            self.discarded_slots.update(range(max(slots, default=0) + 1, record.slot))
         elif record.kind is Kind.MEMBERSHIP and record.weights_hash != weights_hash:
             weights = self._weights[weights_hash].name_cryptographically()
             weights_hash = weights.weights_hash
@@ -214,6 +212,18 @@ class History:
         self.witness_record(record)
         return lineage
 
+    def _find_kept_slot(self, lineage: Lineage, weights_hash: bytes) -> int:
+        """Return the last slot of `lineage` that the weights contain. They can be beyond it."""
+        slots = [item.slot for item in lineage.records if item.weights_hash == weights_hash]
+        if slots:
+            return slots[-1]
+        for record in self.proposed.values():
+            if record.weights_hash == weights_hash and record.kind is Kind.UPDATE:
+                while record not in lineage and record.kind is not Kind.RECOVER:
+                    record = self.proposed[record.parent_hash]
+                slots.append(record.slot if record in lineage else 0)
+        return max(slots, default=0)
+
     def _follow_lineage(self, lineage: Lineage) -> None:
         self.lineages[lineage.records[-1].generation] = lineage
         self.newest = self.lineages[max(self.lineages)]
@@ -230,6 +240,9 @@ class History:
             record = self.proposed[record.parent_hash]
         line.reverse()
         for child in line:
+            if child.kind is Kind.RECOVER:
+                kept_slot = self._find_kept_slot(lineage, child.weights_hash)
+                lineage.discarded_slots.update(range(kept_slot + 1, child.slot))
             lineage.append_record(child, self.rollbacks)
             self._run_ids.setdefault(child.weights_hash, child.run.run_id)
             for item in (child, child.staged, child.published):

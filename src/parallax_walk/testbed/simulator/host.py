@@ -18,6 +18,8 @@ from parallax_walk.training.privacy.budget import PrivacyBudget
 
 DISK_LATENCY_RANGE_S = (0.0002, 0.003)
 COMPUTE_S_PER_PARAMETER = 2e-9
+# What a node's scheduler returns for a job that runs out of memory.
+COMPUTE_ERROR_MESSAGE = "unexpected MemoryError"
 
 
 def _call_function(function: Callable[[], Any]) -> Any:
@@ -48,8 +50,17 @@ class SimulatedHost(LinkedProcess):
         self._machine = machine
         self._loop = simulation.loop
         self._random = simulation.random
-        self.disk_slow_until = float("-inf")
+        self.disk_slow_until = self.trainer_hung_until = float("-inf")
+        # When a read or a compute job last failed, or the process last lacked CPU time.
+        self.impaired_at = float("-inf")
+        self.update_cpu_time()
         self._io_jobs: deque[tuple[Callable[[], Any], Callable[[Any], None]]] = deque()
+
+    def update_cpu_time(self) -> None:
+        """Apply the machine's `cpu_delay_s`."""
+        if self._machine.cpu_delay_s or self.callback_s > self._simulation.schedule.callback_s:
+            self.impaired_at = self._loop.now
+        self.callback_s = self._simulation.schedule.callback_s + self._machine.cpu_delay_s
 
     def get_time(self) -> float:
         return self._loop.now * self._machine.clock_rate + self.clock_offset_s
@@ -73,7 +84,16 @@ class SimulatedHost(LinkedProcess):
     def run_compute(self, function: Callable[[], Any], callback: Callable[[Any], None]) -> None:
         parameter_count = self._simulation.schedule.parameter_count
         delay_s = self._random.uniform(0.0001, 0.001) + COMPUTE_S_PER_PARAMETER * parameter_count
-        self._loop.call_later(delay_s, self, lambda: callback(_call_function(function)))
+        if self._draw_failure(self._machine.compute_error_share):
+            self._loop.call_later(delay_s, self, callback, ParallaxError(COMPUTE_ERROR_MESSAGE))
+        else:
+            self._loop.call_later(delay_s, self, lambda: callback(_call_function(function)))
+
+    def _draw_failure(self, share: float) -> bool:
+        is_failing = share > 0 and self._random.random() < share
+        if is_failing:
+            self.impaired_at = self._loop.now
+        return is_failing
 
     def log_event(self, event: Event) -> None:
         self._simulation.record_event(self.site, event.name, event.get_fields())
@@ -113,7 +133,9 @@ class SimulatedHost(LinkedProcess):
 
     def _write_to_disk(self) -> None:
         self._pass_crash_point("write")
+        self.store.is_read_failing = self._draw_failure(self._machine.read_error_share)
         result = _call_function(self._io_jobs[0][0])
+        self.store.is_read_failing = False
         self._schedule_disk_step(self._sync_disk, result)
 
     def _schedule_disk_step(self, function: Callable[..., None], *arguments: Any) -> None:

@@ -76,8 +76,8 @@ class SimulatedLinks:
         # By site: since when no link works in both directions, and when its last outage ended.
         self._silent_since: dict[int, float] = {}
         self.outage_ended_at: dict[int, float] = {}
-        # By site, when a fault last delayed a frame or its duplicate on one of its links.
-        self.delayed_at: dict[int, float] = {}
+        # By site, when one of its links was last cut or healed, or lost or delayed a frame.
+        self.impaired_at: dict[int, float] = {}
         self.endpoints = [
             {edge.neighbor: Endpoint(site, edge) for edge in edges}
             for site, edges in enumerate(view.edges)
@@ -99,6 +99,7 @@ class SimulatedLinks:
     def set_cut(self, directions: Iterable[Endpoint], is_cut: bool) -> None:
         for endpoint in directions:
             endpoint.cut_count += 1 if is_cut else -1
+            self._record_impairment(endpoint)
             if not endpoint.cut_count:
                 held_frames, endpoint.held_frames = endpoint.held_frames, []
                 for connection_id, frame in held_frames:
@@ -118,6 +119,8 @@ class SimulatedLinks:
         if endpoint is None or endpoint.connection_id is None:
             return
         duration_s = len(frame) / endpoint.bytes_per_s
+        if endpoint.bytes_per_s < endpoint.declared_bytes_per_s:
+            self._record_impairment(endpoint)
         if priority == CONTROL_PRIORITY or (
             duration_s < MIN_QUEUED_DURATION_S and not endpoint.is_sending
         ):
@@ -160,14 +163,17 @@ class SimulatedLinks:
                 delays_s[0] += draw() * faults.max_delay_s
             if draw() < faults.duplication:
                 delays_s.append(delays_s[0] + draw() * faults.max_delay_s)
-            if max(delays_s) > endpoint.delay_s + duration_s:
-                self.delayed_at[endpoint.site] = self.delayed_at[peer.site] = self._loop.now
             if draw() < faults.loss:
                 del delays_s[0]
+            if delays_s != [endpoint.delay_s + duration_s]:
+                self._record_impairment(endpoint)
         for delay_s in delays_s:
             self._loop.call_later(
                 delay_s, peer.host, peer.host.engine.receive_frame, endpoint.site, frame
             )
+
+    def _record_impairment(self, endpoint: Endpoint) -> None:
+        self.impaired_at[endpoint.site] = self.impaired_at[endpoint.peer.site] = self._loop.now
 
     def _is_healthy(self, endpoint: Endpoint) -> bool:
         for end in (endpoint, endpoint.peer):

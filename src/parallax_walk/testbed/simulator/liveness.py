@@ -10,17 +10,21 @@ from parallax_walk.protocol.records import Kind
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import MANIFEST_HISTORY_PREFIX
 from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.exclusions import MAX_SLOWDOWN
 from parallax_walk.testbed.simulator.history import can_prove_ancestor
 from parallax_walk.testbed.simulator.simulation import Simulation
-from parallax_walk.testbed.simulator.slowness import MAX_PASS_COUNT, MAX_SLOWDOWN
+from parallax_walk.testbed.simulator.slowness import MAX_PASS_COUNT
 from parallax_walk.testbed.simulator.stalls import (
     find_false_pause,
     find_largest_component,
     is_budget_spent,
     list_stale_sites,
 )
-from parallax_walk.testbed.simulator.thresholds import list_members, list_memberships
-from parallax_walk.walk.bounds import get_max_gap_updates
+from parallax_walk.testbed.simulator.thresholds import (
+    get_max_wait_turns,
+    list_members,
+    list_memberships,
+)
 
 # Simulated seconds without a new update, after which a true pause is accepted, and then required.
 PAUSE_DELAY_S, STALL_TIMEOUT_S = 10.0, 60.0
@@ -28,6 +32,8 @@ PAUSE_DELAY_S, STALL_TIMEOUT_S = 10.0, 60.0
 RECOVERY_TIMEOUT_S = 60.0
 # Time for every site to reconnect, catch up and load its trainer.
 SETTLING_S = 20.0
+# For an update of every healthy site, beside three rounds: the longest exclusion on a slow clock.
+UPDATE_TIMEOUT_S = 1000.0
 BASELINE_UPDATE_COUNT = 10
 READ_SITE_COUNT = 4
 
@@ -59,7 +65,11 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
         ]
 
     progress, step_offset = (start.step, loop.now), start.step_offset
+    timeout_s = UPDATE_TIMEOUT_S + 3 * sum(map(simulation.get_visit_s, simulation.hosts))
+    deadline = loop.now + timeout_s
     while (unvisited := list_unvisited()) and not checker.is_exempt:
+        if loop.now > deadline:
+            raise ViolationError(f"P5: site {unvisited[0]} has no update in {timeout_s:.0f} s")
         # One round can witness the updates of all `unvisited` during the next interval.
         unvisited_step = checker.history.witnessed.step
         if len(simulation.manifests) > 1:
@@ -116,7 +126,7 @@ def _get_max_wait_updates(simulation: Simulation, sites: list[int], start_slot: 
         else 1
         for site in sites
     )
-    return min(turn_counts) * get_max_gap_updates(count)
+    return min(turn_counts) * get_max_wait_turns(count)
 
 
 def _get_stall_timeout_s(simulation: Simulation, sites: list[int]) -> float:

@@ -48,7 +48,7 @@ def lose_log_disks(simulation: Simulation, injector: FaultInjector) -> Iterator[
     # A bit that has flipped in a backup, unread so far, would be a further lost disk.
     for machine in simulation.machines:
         machine.disk.revert_corruption()
-    sites = sorted(members & copies.list_log_sites(checker.chosen[-1]))
+    sites = sorted(members & copies.list_log_sites(checker.history.witnessed))
     restarted = random.sample(sorted(members - set(sites)), random.randint(0, MAX_RESTART_COUNT))
 
     def restart_site(site: int) -> None:

@@ -53,6 +53,11 @@ class Machine:
     # The manifest file. It is no part of the state directory, so a restore leaves it alone.
     signed_manifest: bytes = b""
     disk_slowdown: float = 1.0
+    # The shares of disk operations whose reads fail, and of compute jobs that fail.
+    read_error_share: float = 0.0
+    compute_error_share: float = 0.0
+    # The CPU time that a lack of CPU adds to each callback.
+    cpu_delay_s: float = 0.0
     # The number of faults that keep the process from starting.
     stop_count: int = 0
     crash_point: CrashPoint | None = None

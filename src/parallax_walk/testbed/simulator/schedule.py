@@ -72,6 +72,10 @@ FaultKind = Literal[
     "disk_images",
     "absence",
     "log_loss",
+    "read_errors",
+    "compute_errors",
+    "cpu_limit",
+    "slow_link",
 ]
 Target = Literal[
     "holder",
@@ -97,7 +101,11 @@ FLEET_PROBABILITY, RUN_PROBABILITY = 0.4, 0.15
 FLEET_START_S = 2.0
 # These overlap with no other fault: they follow the recovery from all of them.
 FINAL_KINDS: tuple[FaultKind, ...] = ("restore_all", "log_loss")
-OVERLAPPING_KINDS = tuple(kind for kind in FAULT_KINDS if kind not in (*FINAL_KINDS, *FLEET_KINDS))
+# Only `draw_sweep_schedule` mixes these with the others.
+RESOURCE_KINDS: tuple[FaultKind, ...] = ("read_errors", "compute_errors", "cpu_limit", "slow_link")
+OVERLAPPING_KINDS = tuple(
+    kind for kind in FAULT_KINDS if kind not in (*FINAL_KINDS, *FLEET_KINDS, *RESOURCE_KINDS)
+)
 # These stop their sites for good, and have targets of their own.
 LOSS_TARGETS: dict[str, tuple[Target, ...]] = {
     "permanent_loss": ("three_acceptors", "two_regions"),
@@ -158,6 +166,8 @@ class Schedule(msgspec.Struct, frozen=True):
     faults: tuple[SimulatedFault, ...] = ()
     parameter_count: int = 16
     max_clock_drift: float = 0.0
+    # The CPU time of each callback of a process.
+    callback_s: float = 0.0
     ledger_retention_slots: int | None = None
     retained_version_count: int = 4
     # The bytes that a signed manifest occupies on a link.

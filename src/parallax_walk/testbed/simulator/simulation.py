@@ -110,6 +110,8 @@ class Simulation:
         machine = self.machines[site]
         if machine.stop_count or (site in self.hosts and self.hosts[site].is_alive):
             return
+        if self.loop.now:
+            self.checker.faults.record_change()
         if site in self.schedule.container_sites:
             machine.reboot()
         machine.disk.observe_batch = partial(self.checker.check_batch, site, machine.disk)
@@ -146,9 +148,10 @@ class Simulation:
         host = self.hosts[site]
         if is_paused and host.backlog is None:
             host.backlog = []
+            self.checker.faults.record_change()
         elif not is_paused and host.backlog is not None:
             backlog, host.backlog = host.backlog, None
-            self.checker.eligibility.slowness.record_suspension(site)
+            self.checker.faults.record_suspension(site)
             for callback, args in backlog:
                 self.loop.call_later(0, host, callback, *args)
         self.links.update_site(site, is_silent=True)

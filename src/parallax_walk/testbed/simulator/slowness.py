@@ -1,139 +1,103 @@
-"""Checks that every series of passes, debt and high age has a cause outside the engine."""
+"""Checks that every series of passes and every high age has a cause outside the engine."""
 
 import math
 import statistics
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Mapping
 
-from parallax_walk.protocol.records import Entry, Holder, Kind, Record
+from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.testbed.checks.checker import check_median_age, get_age_ratio
 from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.exclusions import MAX_SLOWDOWN
+from parallax_walk.testbed.simulator.fault_times import FAULT_MEMORY_S, FaultTimes
 from parallax_walk.testbed.simulator.host import SimulatedHost
+from parallax_walk.testbed.simulator.thresholds import get_max_wait_turns
 from parallax_walk.testbed.simulator.world import World
-from parallax_walk.walk.state import decode_walk_state
 
 # The limits of docs/walk.md. They are not imported, so that a change of the engine's is noticed.
-MAX_PASS_COUNT, MAX_SLOWDOWN = 3, 8
-# The least delay that can be charged without a suspension, on a clock of twice the speed.
-MIN_DELAY_S = 0.75 / 2
-# A fault explains passes and late handoffs for this long after it has ended.
-FAULT_MEMORY_S = 30.0
-# A measured rate lasts 120 s, on a clock that can be 30% slow.
-RATE_LIFETIME_S = 175.0
+MAX_PASS_COUNT = 3
+# The planned and the actual age at a typical site, as multiples of the depth.
+MAX_PLANNED_AGE_RATIO, MAX_AGE_RATIO = 4, 12
+# A site that was slow starts early for at most this many updates.
+SLOWDOWN_MEMORY_UPDATE_COUNT = 9
+# A visit's weights and its diff cross about this many links in all.
+TURNAROUND_LINK_COUNT = 8
 AGE_WINDOW_SIZE = 100
 
 
 class SlownessChecker:
-    def __init__(self, simulation: World, hosts: Mapping[int, SimulatedHost]) -> None:
+    def __init__(
+        self, simulation: World, hosts: Mapping[int, SimulatedHost], faults: FaultTimes
+    ) -> None:
         self._simulation = simulation
         self._hosts = hosts
-        # By record hash, when the turn after it began, and when each debt is paid.
-        self._proposals: dict[bytes, tuple[float, dict[Holder, int]]] = {}
-        self._manifest_serials: dict[bytes, int] = {}
-        self._suspended_at: dict[int, float] = {}
-        self._fault_at, self._min_train_s = -math.inf, math.inf
-        # By boot id, whether each pass since the last other turn had a cause.
-        self._passes: dict[int, list[bool]] = defaultdict(list)
+        self._faults = faults
+        # By boot id, the consecutive passes without a cause.
+        self._pass_counts: dict[int, int] = defaultdict(int)
+        # By site, the time of each recent update, and how long its visits then took.
+        self._updates: dict[int, deque[tuple[float, float]]] = defaultdict(
+            lambda: deque([(-math.inf, math.inf)], SLOWDOWN_MEMORY_UPDATE_COUNT)
+        )
         self._age_ratios: list[float] = []
         # A scripted case sets this if it drops messages by other means than the links' faults.
         self.has_hidden_fault = False
 
-    def record_suspension(self, site: int) -> None:
-        self._suspended_at[site] = self._fault_at = self._simulation.loop.now
-
-    def check_entry(self, entry: Entry) -> None:
-        """Call this when the author has created `entry`."""
-        record, host = entry.record, self._hosts[entry.record.author]
-        if record.visit is not None:
-            self._min_train_s = min(self._min_train_s, record.visit.train_s)
-        self._manifest_serials[record.hash] = record.manifest_serial
-        self._check_debts(entry)
-        if record.kind is Kind.REGENERATE:
-            self._fault_at = self._simulation.loop.now
-        elif record.kind is Kind.PASS:
-            passes = self._passes[host.boot_id]
-            passes.append(any(passes[-1:]) or self._may_be_late(host.site))
-            if len(passes) > MAX_PASS_COUNT and not passes[-1]:
-                raise ViolationError(f"P5: the healthy site {host.site} passed {len(passes)} times")
+    def check_record(self, record: Record) -> None:
+        """Call this when the author has created `record`."""
+        host = self._hosts[record.author]
+        if record.kind is Kind.PASS and not self._may_be_late(host.site):
+            self._pass_counts[host.boot_id] += 1
+            if (count := self._pass_counts[host.boot_id]) > MAX_PASS_COUNT:
+                raise ViolationError(f"P5: the healthy site {host.site} passed {count} times")
         elif record.kind in (Kind.UPDATE, Kind.SKIP):
-            self._passes.pop(host.boot_id, None)
+            self._pass_counts.pop(host.boot_id, None)
         if (ratio := get_age_ratio(record, host.engine.context.manifest)) is not None:
             self._age_ratios.append(ratio)
+            self._check_age(record, host)
         if len(self._age_ratios) == AGE_WINDOW_SIZE:
             for violation in check_median_age(self._age_ratios):
                 raise ViolationError(violation)
             self._age_ratios.clear()
 
-    def _check_debts(self, entry: Entry) -> None:
-        record, now = entry.record, self._simulation.loop.now
-        penalties = decode_walk_state(entry.walk_state).penalties
-        own_debts = {item.holder: item.paid_at_ms for item in penalties}
-        proposed_at, debts = self._proposals.get(record.parent_hash, (now, own_debts))
-        # A turn continues after a record for a reservation.
-        started_at = proposed_at if record.kind is Kind.MEMBERSHIP else now
-        self._proposals[record.hash] = started_at, own_debts
-        if record.kind is Kind.REGENERATE:
-            return
-        for holder, paid_at_ms, _ in penalties:
-            if paid_at_ms != debts.get(holder) and not (
-                self._has_stalled(holder.site)
-                or self._has_delayed_links(holder.site)
-                or self._was_delayed(record, proposed_at)
-            ):
-                raise ViolationError(
-                    f"P5: slot {record.slot} charges site {holder.site} without a delay"
-                )
-
-    def _has_stalled(self, site: int) -> bool:
-        outage_ended_at = self._simulation.links.outage_ended_at.get(site, -math.inf)
-        stalled_at = max(self._suspended_at.get(site, -math.inf), outage_ended_at)
-        return self._simulation.loop.now - stalled_at <= FAULT_MEMORY_S or any(
-            min(end.bytes_per_s, end.peer.bytes_per_s) < end.declared_bytes_per_s
-            for end in self._simulation.links.endpoints[site].values()
-        )
-
-    def _has_delayed_links(self, site: int) -> bool:
-        """Frames that a fault delays arrive like those of a slow link, and are measured as such."""
-        rate = self._hosts[site].engine.context.topology.get_measured_rate(site)
-        delayed_at = self._simulation.links.delayed_at.get(site, -math.inf)
-        return rate < math.inf and self._simulation.loop.now - delayed_at <= RATE_LIFETIME_S
-
-    def _was_delayed(self, record: Record, turn_started_at: float) -> bool:
-        """Return whether a sequential turn took longer than a tolerable training."""
-        simulation = self._simulation
-        # The turn began under the parent's manifest, whatever its site has installed since.
-        serial = self._manifest_serials.get(record.parent_hash, record.manifest_serial)
-        training = next(x.training for x in simulation.manifests.values() if x.serial == serial)
-        if training.get_lookahead_depth(record.update_count - (record.visit is not None)):
-            return False
-        free_s = MAX_SLOWDOWN * self._min_train_s
-        train_s = min(record.visit.train_s, free_s) if record.visit else 0.0
-        train_s /= simulation.machines[record.author].clock_rate
-        return simulation.loop.now - turn_started_at - train_s > MIN_DELAY_S
+    def _check_age(self, record: Record, host: SimulatedHost) -> None:
+        """Only a site that is slow, or was so, may exceed the ages of a typical one."""
+        assert record.visit is not None and record.visit.ancestor is not None
+        ancestor = record.visit.ancestor
+        depth = host.engine.context.manifest.training.get_lookahead_depth(record.update_count - 1)
+        age, updates = record.step - 1 - ancestor.step, self._updates[host.site]
+        pass_age = ancestor.pass_count * get_max_wait_turns(len(self._hosts))
+        excess = max(ancestor.max_age / MAX_PLANNED_AGE_RATIO, (age - pass_age) / MAX_AGE_RATIO)
+        if (
+            excess > depth
+            and excess > depth * self._get_slowdown(host.site)
+            and self._get_fault_time(host.site) + FAULT_MEMORY_S <= updates[0][0]
+        ):
+            raise ViolationError(
+                f"P2: the healthy site {host.site} has an age of {age} with max_age "
+                f"{ancestor.max_age} in slot {record.slot}, at lookahead depth {depth}"
+            )
+        updates.append((self._simulation.loop.now, self._simulation.get_visit_s(host.site)))
 
     def _may_be_late(self, site: int) -> bool:
-        simulation, now = self._simulation, self._simulation.loop.now
+        has_fault = self._faults.is_recent(self._get_fault_time(site))
+        return has_fault or self._get_slowdown(site) > MAX_SLOWDOWN
+
+    def _get_fault_time(self, site: int) -> float:
+        """A visit depends on the sites that send its weights and take its diff."""
+        if self.has_hidden_fault:
+            return self._simulation.loop.now
+        return max(self._faults.get_own_fault_time(site), self._faults.get_any_fault_time())
+
+    def _get_slowdown(self, site: int) -> float:
+        """Return the longest turnaround of `site` at the declared rates, in median visits."""
+        simulation = self._simulation
         median_s = statistics.median(map(simulation.get_visit_s, self._hosts))
+        # The walk's own median follows slowly when all visits become longer.
+        median_s = min([median_s, *(visit_s for _, visit_s in self._updates[site])])
         endpoints = [end for ends in simulation.links.endpoints for end in ends.values()]
-        if any(
-            not host.is_running or host.backlog is not None or host.disk_slow_until > now - 1
-            for host in self._hosts.values()
-        ) or any(end.cut_count or end.bytes_per_s < end.declared_bytes_per_s for end in endpoints):
-            self._fault_at = now
         min_rate = min((end.declared_bytes_per_s for end in endpoints), default=math.inf)
-        return (
-            self.has_hidden_fault
-            or now - self._fault_at <= FAULT_MEMORY_S
-            or simulation.machines[site].is_trainer_hung
-            or simulation.get_visit_s(site) > MAX_SLOWDOWN * median_s
-            # A declared link may be too slow for the transfers of a round.
-            or len(self._hosts) * simulation.schedule.parameter_count / min_rate > median_s
-            or any(
-                fault.at_s <= now
-                and (
-                    fault.duration_s is None
-                    or now <= simulation.schedule.scenario.duration_s + FAULT_MEMORY_S
-                )
-                for fault in simulation.schedule.faults
-            )
-        )
+        if len(self._hosts) * simulation.schedule.parameter_count / min_rate > median_s:
+            # The slowest link cannot carry the diffs of a round.
+            return math.inf
+        delay_s = TURNAROUND_LINK_COUNT * max((end.delay_s for end in endpoints), default=0.0)
+        return (simulation.get_visit_s(site) + delay_s) / median_s

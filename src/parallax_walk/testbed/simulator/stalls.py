@@ -152,7 +152,8 @@ def _are_weights_missing(simulation: Simulation, connected: set[int]) -> bool:
     """Return whether the connected disks do not yield the weights of what may be the newest."""
     states = [simulation.hosts[site].engine.replica.state for site in connected]
     newest_rank = max(state.anchor.rank for state in states)
-    disks = [simulation.machines[site].disk for site in connected]
+    sites = connected - simulation.checker.faults.faulty_sites
+    disks = [simulation.machines[site].disk for site in sites]
     files = {file for disk in disks for file in disk.get_synced_blobs().items()}
     hashes = list_rebuildable_weights(files, simulation.initial_weights)
     return any(

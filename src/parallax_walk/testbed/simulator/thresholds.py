@@ -1,4 +1,4 @@
-"""The quorum sizes of docs/protocol.md. They are independent of the rules that they check."""
+"""The documented quorum sizes and bounds. They are independent of the rules that they check."""
 
 from collections.abc import Callable, Iterable, Set
 
@@ -19,6 +19,16 @@ def get_answer_count(member_count: int) -> int:
 def get_rollback_limit(member_count: int) -> int:
     """Return the fewest unnoticed rollbacks that may lose a saved update."""
     return get_witness_count(member_count) + get_answer_count(member_count) - member_count
+
+
+def get_max_wait_turns(member_count: int) -> int:
+    """Return the bound of docs/walk.md for a site that stays on the route."""
+    return max(2 * member_count - 1, member_count + 16)
+
+
+def get_max_excluded_turns(member_count: int) -> int:
+    """Return the most turns that a time off the route adds to that."""
+    return max(1024, 8 * member_count)
 
 
 def list_members(manifest: Manifest) -> set[int]:

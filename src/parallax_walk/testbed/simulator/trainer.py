@@ -175,6 +175,8 @@ class SimulatedTrainer:
         full_s = self._simulation.get_visit_s(self._host.site)
         train_s = deadline_s if is_hung else min(full_s, deadline_s)
         step_count = planned_count if full_s <= deadline_s else max(1, planned_count // 2)
+        if is_hung:
+            self._host.trainer_hung_until = self._loop.now + train_s / self._machine.clock_rate
 
         def finish_visit() -> None:
             if visit_id != self._visit_id:
