@@ -1,5 +1,7 @@
 """`parallax consortium start-run`, and the changes that follow it."""
 
+from datetime import date
+
 import pytest
 from msgspec.structs import replace
 
@@ -9,8 +11,10 @@ from parallax_walk.admin.runs import order_run
 from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.files import find_model_directory
+from parallax_walk.model.pinning import pin_model
 from parallax_walk.status import VersionStatus
 from tests.admin.consortia import create_consortium, run_command
+from tests.model.checkpoints import save_model
 
 START_COMMAND = ("consortium", "start-run", "--model", "parallax-tiny")
 
@@ -93,6 +97,15 @@ def test_reconciliation_lists_the_runs_of_both_copies(authorities, has_own_run):
     names = [item.model.name for item in merged.runs.values()]
     assert names[1:] == ["other", "kept"][: 1 + has_own_run]
     assert any("different runs" in warning for warning in warnings)
+
+
+def test_run_keeps_the_date_of_the_chat_template(authority, tmp_path):
+    first = replace(pin_model(save_model(tmp_path / "base", "llama")).spec, template_date=date.min)
+    authority.sign_successor(order_run(authority.load_manifest(), first))
+    run_command("consortium", "start-run", "--model", first.name, "--budget-share", 0.5)
+    second = authority.load_manifest().model
+    assert second.template_date == first.template_date
+    assert first.has_same_network(second)
 
 
 def test_site_keeps_each_model_in_a_subdirectory(authority, tmp_path):

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Iterator, Sequence
+from datetime import date
 
 from msgspec.structs import replace
 
@@ -31,6 +32,7 @@ def load_checked_model(
     target_modules: Sequence[str] | None = None,
     dtype: BaseDtype | None = None,
     revision: str | None = None,
+    template_date: date | None = None,
 ) -> AdapterModel:
     """Return the model with its probes, after both kinds of step and a completion succeeded."""
     options = (rank, alpha, target_modules, dtype, revision)
@@ -42,7 +44,15 @@ def load_checked_model(
         if name == TINY_MODEL_NAME:
             model = AdapterModel(create_tiny_model_spec(_TINY_ADAPTER_MB), WorkerConfig())
         else:
-            model = pin_model(name, rank or 8, alpha, target_modules, dtype or "float32", revision)
+            model = pin_model(
+                name,
+                rank or 8,
+                alpha,
+                target_modules,
+                dtype or "float32",
+                revision,
+                template_date=template_date,
+            )
     with _report_errors(name, "a completion"):
         warm_up_generation(model)
     with _report_errors(name, "a training step"):

@@ -56,8 +56,10 @@ def start_run(
     from parallax_walk.admin.model_check import load_checked_model
     from parallax_walk.training.calibration import measure_noise_tolerance
 
+    # With another date in its chat template, an earlier run's version would answer differently.
+    template_date = current.model.template_date if current.model.tiny is None else None
     loaded = load_checked_model(
-        model_name, draft.training, rank, alpha, target_modules, dtype, revision
+        model_name, draft.training, rank, alpha, target_modules, dtype, revision, template_date
     )
     training = reset_tuning(draft.training, measure_noise_tolerance(loaded))
     draft = set_settings(replace(draft, training=training), assignments)

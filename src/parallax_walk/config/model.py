@@ -101,6 +101,16 @@ class ModelSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def parameter_count(self) -> int:
         return sum(tensor.size for tensor in self.tensors)
 
+    def has_same_network(self, other: "ModelSpec") -> bool:
+        """Return whether a worker that has loaded `other` can answer with this model's adapters.
+
+        Equal files are one model under any name. The probes and the date differ with each pinning.
+        """
+        fewer, more = sorted((self.file_hashes, other.file_hashes), key=len)
+        names = ["file_hashes", "probes", "template_date", *(["name", "revision"] if fewer else [])]
+        aligned = msgspec.structs.replace(self, **{name: getattr(other, name) for name in names})
+        return fewer.items() <= more.items() and aligned == other
+
     def merge_pins(self, other: "ModelSpec") -> "ModelSpec":
         """Return this model with the further file hashes of `other`, and its probes if any."""
         hashes, probes = other.file_hashes | self.file_hashes, other.probes or self.probes

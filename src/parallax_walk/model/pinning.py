@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 from pathlib import Path
 from typing import Any
 
@@ -41,10 +41,12 @@ def pin_model(
     dtype: BaseDtype = "float32",
     revision: str | None = None,
     seed: int = 0,
+    template_date: date | None = None,
 ) -> AdapterModel:
     """Load a causal language model. The result's `spec` has its tensors and its files' hashes.
 
-    `alpha` defaults to twice the rank. `targets.select_target_layers` has the default targets.
+    `alpha` defaults to twice the rank, and `template_date` to today.
+    `targets.select_target_layers` has the default targets.
     """
     if rank < 1 or (alpha is not None and not 0 < alpha < math.inf):
         raise ConfigurationError(f"rank and alpha must be positive, got {rank} and {alpha}")
@@ -56,7 +58,8 @@ def pin_model(
         raise ConfigurationError(
             f"{spec.name} has no model.safetensors; pickled weights are not loaded"
         )
-    spec = replace(spec, file_hashes=file_hashes, template_date=datetime.now(UTC).date())
+    template_date = template_date or datetime.now(UTC).date()
+    spec = replace(spec, file_hashes=file_hashes, template_date=template_date)
     config = WorkerConfig()
     device = select_device(config.device)
     try:
