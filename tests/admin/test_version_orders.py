@@ -1,15 +1,26 @@
 """The commands that retain, release and withdraw versions."""
 
 import asyncio
+import json
+import shutil
 import urllib.error
 import urllib.request
 
+import numpy as np
 import pytest
 
+from parallax_walk.adapter.export import write_peft_adapter
+from parallax_walk.adapter.weights import Weights
 from parallax_walk.admin.reconciliation import merge_manifests
-from parallax_walk.admin.versions import release_version, retain_version, withdraw_version
+from parallax_walk.admin.versions import (
+    order_import,
+    release_version,
+    retain_version,
+    withdraw_version,
+)
 from parallax_walk.config.governance import MAX_RETAINED_COUNT, VersionOrder
 from parallax_walk.errors import ConfigurationError, ParallaxError
+from parallax_walk.serving.wire import format_adapter_name
 from tests.admin.consortia import create_consortium, run_command
 from tests.admin.test_live_operations import OperatedCluster
 
@@ -48,6 +59,33 @@ def test_orders_are_bounded_and_withdrawn_weights_cannot_return(tmp_path, monkey
     assert manifest.withdrawn_versions == (create_order(2),)
 
 
+def test_withdrawal_cancels_a_rollback_to_its_weights_only(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    authority = create_consortium(tmp_path)
+    sign_order("rollback", 2)
+    sign_order("withdraw", 3)
+    assert authority.load_manifest().rollback.version.step == 2
+    sign_order("withdraw", 2)
+    assert authority.load_manifest().rollback is None
+
+
+@pytest.mark.parametrize("mistyped", [VersionOrder(2, b"\7" * 32), VersionOrder(7, b"\2" * 32)])
+def test_withdrawal_replaces_a_mistyped_one(tmp_path, mistyped):
+    manifest = withdraw_version(create_consortium(tmp_path).load_manifest(), mistyped)
+    assert withdraw_version(manifest, create_order(2)).withdrawn_versions == (create_order(2),)
+
+
+def test_export_of_withdrawn_weights_is_refused_without_its_card(tmp_path):
+    manifest = create_consortium(tmp_path).load_manifest()
+    values = np.random.default_rng(0).integers(-60, 60, manifest.model.parameter_count)
+    weights = Weights(values, 0.003).name_linearly()
+    write_peft_adapter(tmp_path / "export", weights, manifest.model)
+    assert order_import(manifest, tmp_path / "export", 2).rollback.is_import
+    manifest = withdraw_version(manifest, VersionOrder(5, weights.weights_hash))
+    with pytest.raises(ConfigurationError, match="withdrawn as step 5"):
+        order_import(manifest, tmp_path / "export", 2)
+
+
 def test_reconciliation_keeps_the_orders_of_both_copies(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     base = create_consortium(tmp_path).load_manifest()
@@ -81,7 +119,20 @@ def test_real_nodes_serve_a_retained_version_and_refuse_a_withdrawn_one(tmp_path
             await cluster.apply_change("pause")
             await cluster.wait_for_status("s001", has_final_verdict)
             step = (await cluster.run_command(*export))["step"]
+            directory, ca_path = tmp_path / format_adapter_name(step), tmp_path / "ca.crt"
+            shutil.copy(next((tmp_path / "cluster").rglob("ca.crt")), ca_path)
+            verify = ("verify", directory, "--ca", ca_path, "--url", url)
+            values_hash = (await cluster.run_command(*verify))["values_hash"]
+            with pytest.raises(ConfigurationError, match="that step has the weights"):
+                await cluster.apply_change("withdraw", step, "--weights-hash", "ab" * 32)
             await cluster.apply_change("withdraw", step, "--reason", "unsafe", "--url", url)
+            with pytest.raises(ConfigurationError, match="has withdrawn the weights"):
+                await cluster.run_command(*verify)
+            (directory / "provenance.json").unlink()
+            with pytest.raises(ConfigurationError, match="withdrawn"):
+                await cluster.apply_change("rollback", "--adapter", directory)
+            with urllib.request.urlopen(f"{url}/v1/versions") as response:
+                assert values_hash in json.load(response)["withdrawn_hashes"]
 
             with pytest.raises(urllib.error.HTTPError) as error:
                 urllib.request.urlopen(f"{url}/v1/versions/{step}/adapter.zip")

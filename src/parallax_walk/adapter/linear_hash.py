@@ -36,6 +36,11 @@ def is_linear_hash(name: bytes) -> bool:
     return len(name) == 32 and name.endswith(_MARKER)
 
 
+def remove_grid(name: bytes) -> bytes:
+    """Return the part of a linear hash that depends only on the integers. Others stay whole."""
+    return name[:_SUMS_SIZE] if is_linear_hash(name) else name
+
+
 def compute_page_sums(
     pages: list[NDArray[np.signedinteger]], page_indices: NDArray[np.intp], parameter_count: int
 ) -> Sums:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from parallax_walk.adapter.identity import list_original_hashes
 from parallax_walk.adapter.peft_import import read_peft_adapter
 from parallax_walk.config.governance import (
     MAX_REASON_LENGTH,
@@ -13,6 +14,11 @@ from parallax_walk.config.governance import (
     VersionOrder,
 )
 from parallax_walk.config.manifest import Manifest, Rollback
+from parallax_walk.engine.versions.governance import (
+    check_not_withdrawn,
+    is_withdrawn,
+    list_base_hashes,
+)
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.versions import RunStart, Version
 from parallax_walk.serving.model_card import read_unverified_card
@@ -26,14 +32,22 @@ def order_import(manifest: Manifest, adapter_directory: Path, serial: int) -> Ma
             if item.weights_hash.hex() == card.weights_hash:
                 check_not_withdrawn(manifest, item.weights_hash)
     weights = read_peft_adapter(adapter_directory, manifest.model)
-    check_not_withdrawn(manifest, weights.weights_hash)
+    # The sites also recognize an original with a paged hash, because they know its grid.
+    for weights_hash in (weights.weights_hash, *list_original_hashes(weights, ())):
+        check_not_withdrawn(manifest, weights_hash)
     version = Version(0, weights.weights_hash, 0, run=RunStart(manifest.run.run_id))
     return replace(manifest, rollback=Rollback(serial, version, is_import=True))
 
 
 def retain_version(manifest: Manifest, order: VersionOrder) -> Manifest:
+    """It replaces a retention of its step, whose hash may have been mistyped."""
     check_not_withdrawn(manifest, order.weights_hash)
-    orders = _add_order(manifest.retained_versions, order)
+    others = [
+        item
+        for item in manifest.retained_versions
+        if item.step != order.step or item.weights_hash == order.weights_hash
+    ]
+    orders = _add_order(others, order)
     if len(orders) > MAX_RETAINED_COUNT:
         raise ConfigurationError(
             f"at most {MAX_RETAINED_COUNT} versions can be retained; first run `parallax "
@@ -52,20 +66,26 @@ def release_version(manifest: Manifest, step: int) -> Manifest:
 
 
 def withdraw_version(manifest: Manifest, order: VersionOrder) -> Manifest:
-    """A withdrawal also ends any retention of its weights."""
-    hashes = [item.run.weights_hash for item in manifest.runs.values()]
-    if order.step == 0 or order.weights_hash in (manifest.genesis.weights_hash, *hashes):
+    """A withdrawal also ends any retention of its weights, and any rollback to them.
+
+    It replaces one with its step or its hash, of which the other part was mistyped or is a copy.
+    """
+    if order.step == 0 or order.weights_hash in list_base_hashes(manifest):
         raise ConfigurationError(f"step {order.step} is the base model, which cannot be withdrawn")
-    orders = _add_order(manifest.withdrawn_versions, order)
+    orders = manifest.withdrawn_versions
+    replaced = [x for x in orders if x.step == order.step or x.weights_hash == order.weights_hash]
+    order = replace(order, reason=order.reason or next((x.reason for x in replaced), ""))
+    orders = _add_order([item for item in orders if item not in replaced], order)
     if len(orders) > MAX_WITHDRAWN_COUNT:
         raise ConfigurationError(f"at most {MAX_WITHDRAWN_COUNT} versions can be withdrawn")
-    return _set_orders(manifest, manifest.retained_versions, orders)
+    manifest = _set_orders(manifest, manifest.retained_versions, orders)
+    is_void = manifest.rollback is not None and is_order_void(manifest, manifest.rollback)
+    return replace(manifest, rollback=None) if is_void else manifest
 
 
-def check_not_withdrawn(manifest: Manifest, weights_hash: bytes) -> None:
-    for item in manifest.withdrawn_versions:
-        if item.weights_hash == weights_hash:
-            raise ConfigurationError(f"these weights were withdrawn as step {item.step}")
+def is_order_void(manifest: Manifest, order: Rollback) -> bool:
+    """Return whether no site carries out `order`: it is for another run or withdrawn weights."""
+    return order.version.run.run_id != manifest.run.run_id or is_withdrawn(manifest, order.version)
 
 
 def merge_version_orders(kept: Manifest, incoming: Manifest, base: Manifest | None) -> Manifest:

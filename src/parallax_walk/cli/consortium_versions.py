@@ -17,10 +17,11 @@ from parallax_walk.cli.api_options import (
     JsonOption,
     UrlOption,
     create_client,
+    print_text,
 )
 from parallax_walk.cli.consortium_changes import sign_change
 from parallax_walk.config.governance import VersionOrder
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import ConfigurationError, ParallaxError
 
 if TYPE_CHECKING:
     from parallax_walk.config.manifest import Manifest
@@ -53,7 +54,8 @@ def order_rollback(
 ) -> None:
     """Commit the weights of a published version again, as a new and higher step."""
     from parallax_walk.admin import changes
-    from parallax_walk.admin.versions import check_not_withdrawn, order_import
+    from parallax_walk.admin.versions import order_import
+    from parallax_walk.engine.versions.governance import check_not_withdrawn
     from parallax_walk.protocol.versions import Version
 
     if (step is not None) + (adapter_directory is not None) + cancels != 1:
@@ -149,7 +151,13 @@ def withdraw_version(
     manifest = authority.load_manifest()
     found_hash = _find_hash(manifest, step, weights_hash, urls, api_key, ca_file)
     order = VersionOrder(step, found_hash, reason)
-    sign_change(authority, versions.withdraw_version(manifest, order), as_json)
+    changed = versions.withdraw_version(manifest, order)
+    sign_change(authority, changed, as_json)
+    for item in sorted({*manifest.retained_versions} - {*changed.retained_versions}, key=str):
+        print_text(f"warning: this ends the retention of step {item.step}", err=True)
+    if manifest.rollback is not None and changed.rollback is None:
+        description = manifest.rollback.describe_order()
+        print_text(f"warning: this cancels {description}, unless it is carried out", err=True)
 
 
 def describe_orders(manifest: "Manifest") -> tuple[dict[str, object], list[str]]:
@@ -180,10 +188,13 @@ def _find_hash(
 ) -> bytes:
     """Return `weights_hash` as bytes, or else the hash that a node lists for `step`."""
     if weights_hash is None:
-        if any(item.step == step for item in manifest.withdrawn_versions):
-            raise ConfigurationError(f"step {step} is withdrawn")
-        with create_client(urls, api_key, ca_file) as client:
-            weights_hash = client.find_version(step, manifest.genesis.hash.hex()).weights_hash
+        try:
+            with create_client(urls, api_key, ca_file) as client:
+                weights_hash = client.find_version(step, manifest.genesis.hash.hex()).weights_hash
+        except ParallaxError:
+            if any(item.step == step for item in manifest.withdrawn_versions):
+                raise ConfigurationError(f"step {step} is withdrawn") from None
+            raise
     if not re.fullmatch("[0-9a-fA-F]{64}", weights_hash):
         raise ConfigurationError("--weights-hash must have 64 hexadecimal digits")
     return bytes.fromhex(weights_hash)

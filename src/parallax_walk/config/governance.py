@@ -6,7 +6,7 @@ MAX_RETAINED_COUNT, MAX_WITHDRAWN_COUNT, MAX_REASON_LENGTH = 16, 512, 100
 
 
 class VersionOrder(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A retention applies to `step`. A withdrawal applies to `weights_hash` at every step."""
+    """It applies to the values of `weights_hash`, under every step and hash that they have."""
 
     step: int
     weights_hash: bytes

@@ -14,7 +14,7 @@ from parallax_walk.overlay.topology import Advertisement
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.messages import MemberReply, MemberRequest, Message, ProtocolMessage
 from parallax_walk.protocol.records import Ballot, LedgerRow, Rank, Record
-from parallax_walk.protocol.versions import EvaluationReport, Version
+from parallax_walk.protocol.versions import EvaluationReport, Version, WeightNames
 from parallax_walk.status import MemberReport, PauseCause
 
 
@@ -177,6 +177,7 @@ class VersionList(Message, frozen=True, tag=50):
     anchor: Record
     published: list[Version]
     stored_hashes: list[bytes]
+    names: WeightNames = WeightNames()
 
 
 class EvaluationReports(Message, frozen=True, tag=51):

@@ -15,7 +15,7 @@ from parallax_walk.engine.shortfalls import (
     find_shortfall,
 )
 from parallax_walk.engine.site import SiteEngine
-from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, explain_damage_pause
+from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON
 from parallax_walk.engine.versions.review import get_review, is_damage_lasting, is_run_pending
 from parallax_walk.protocol.candidate import get_blocking_count
 from parallax_walk.protocol.forks import is_root
@@ -164,7 +164,7 @@ def _find_idle_cause(site: SiteEngine) -> Pause | None:
     if is_run_pending(context.manifest, anchor):
         return Pause(PauseCause.AWAITS_RUN, site.publisher.runs.describe_wait())
     if rollback is None and is_damage_lasting(context.manifest, anchor):
-        return Pause(PauseCause.DAMAGED_VERSIONS, explain_damage_pause(context.manifest, anchor))
+        return Pause(PauseCause.DAMAGED_VERSIONS, site.publisher.explain_damage(anchor))
     if settings.paused:
         return Pause(PauseCause.ORDERED, "the consortium has paused the walk")
     start_site_count = min(settings.start_site_count or view.majority_size, len(view.members))
@@ -179,7 +179,7 @@ def _find_idle_cause(site: SiteEngine) -> Pause | None:
     advice = ""
     # Diverged weights fail every visit, so no further version can pause the walk.
     if get_review(context.manifest, anchor).consecutive_held_count:
-        advice = f"; {explain_damage_pause(context.manifest, anchor)}"
+        advice = f"; {site.publisher.explain_damage(anchor)}"
     if not view.trainable:
         reason = f"no reachable site is ready to train{advice}"
         return Pause(PauseCause.NO_TRAINER, reason, untrainable, 1)

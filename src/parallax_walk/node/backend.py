@@ -59,7 +59,7 @@ class SiteBackend:
         site.fleet.create_report = self._start_report
 
     def get_manifest(self) -> Manifest:
-        return self._site.context.manifest
+        return self._site.publisher.archive.get_manifest()
 
     def list_signed_manifests(self) -> list[bytes]:
         return [self._site.manifests.signed_manifest, *self._site.manifests.conflicting_manifests]
@@ -123,6 +123,9 @@ class SiteBackend:
     def list_versions(self) -> list[VersionStatus]:
         return reporting.list_version_statuses(self._site)
 
+    def list_pending_steps(self) -> list[int]:
+        return self._site.publisher.archive.list_pending_steps()
+
     def get_version(self, step: int | None = None, renews_lease: bool = True) -> Version | None:
         versions = reversed(self._site.publisher.list_published())
         version = next((item for item in versions if step in (None, item.step)), None)
@@ -178,6 +181,8 @@ class SiteBackend:
 
     async def store_weights(self, weights: Weights) -> None:
         site = self._site
+        while not site.publisher.archive.check_import(weights):
+            await asyncio.sleep(0.05)
         while not site.weights.has_snapshot(weights.weights_hash):
             if site.weights.storage_error is not None:
                 raise StorageError(site.weights.storage_error)

@@ -5,8 +5,9 @@ Losses are in nats per token. Fields are only ever appended, with a default.
 
 from collections.abc import Hashable
 from enum import StrEnum
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
+import msgspec
 from msgspec.structs import astuple, replace
 
 from parallax_walk.protocol.extensible import Extensible
@@ -14,6 +15,8 @@ from parallax_walk.protocol.steps import get_update_count
 
 # Stands for every higher loss, and for one that is not a number.
 MAX_LOSS = 100.0
+# With `Review.rolled_back_best`, this holds all best versions of the previous run.
+MAX_EARLIER_BEST_COUNT = 3
 
 
 class Estimate(NamedTuple):
@@ -74,6 +77,17 @@ class Version(Extensible, frozen=True):
         return Version, self.step, self.weights_hash
 
 
+class WeightNames(Extensible, frozen=True):
+    """What a site knows about the steps and hashes that name the same values."""
+
+    # Those of versions with a paged hash, which an export rounds to float32.
+    grid_steps: tuple[Annotated[float, msgspec.Meta(gt=0, le=1e38)], ...] = ()
+    # The hash that the values have after an import, by each of their hashes.
+    values_hashes: dict[bytes, bytes] = {}  # noqa: RUF012
+    # Published steps, each with its hash.
+    steps: tuple[tuple[int, bytes], ...] = ()
+
+
 class HoldCause(StrEnum):
     WORSE_THAN_BEST = "worse_than_best"
     WORSE_THAN_BASE = "worse_than_base"
@@ -81,6 +95,7 @@ class HoldCause(StrEnum):
     REPETITION = "repetition"
     # The evidence shows neither that the version is within the limit nor that it is beyond it.
     UNVERIFIED = "unverified"
+    WITHDRAWN = "withdrawn"
 
 
 class HeldVersion(Extensible, frozen=True):
@@ -184,11 +199,15 @@ class Review(Extensible, frozen=True):
     retry_count: int = 0
     # The last best version that was rolled back. Sites keep it, so that the rollback can be undone.
     rolled_back_best: Version | None = None
+    # The best versions of earlier runs, oldest first. The newest one is `rolled_back_best` instead,
+    # which release 0.6.0 keeps too, until a rollback needs that field.
+    earlier_bests: tuple[Version, ...] = ()
 
     def list_versions(self) -> list[Version]:
         """Return the versions whose weights a later verdict or rollback may need."""
         versions = [self.rolled_back_best, self.baseline, self.verified, self.best, self.initial]
-        return [*(item.version for item in self.former_bests), *filter(None, versions)]
+        formers = (item.version for item in self.former_bests)
+        return [*self.earlier_bests, *formers, *filter(None, versions)]
 
     def get_identity(self) -> Hashable:
         return Review
@@ -265,8 +284,10 @@ def record_rollback(
     if target_step is None:
         target_step = baseline.step if baseline else 0
     best = review.best
+    if discarded := [item for item in _list_bests(review) if item.step > target_step]:
+        review = _keep_bests(review, discarded[-1:])
     if best is not None and best.step > target_step:
-        review, best = replace(review, rolled_back_best=best), None
+        best = None
     if best is None or (target_step < review.rollback_step and _may_be_better(baseline, best)):
         review = replace(review, best=baseline or review.initial, is_best_unranked=False)
     former_bests = tuple(item for item in review.former_bests if item.version.step <= target_step)
@@ -276,8 +297,27 @@ def record_rollback(
 
 def start_review(previous: Review, step: int) -> Review:
     """Return the review of a run that starts at `step`. Sites keep the previous run's best."""
-    best = previous.best if previous.best and previous.best.step else previous.rolled_back_best
-    return Review(rollback_step=step, rolled_back_best=best)
+    kept = _keep_bests(previous, _list_bests(previous))
+    return Review(
+        rollback_step=step, rolled_back_best=kept.rolled_back_best, earlier_bests=kept.earlier_bests
+    )
+
+
+def _list_bests(review: Review) -> list[Version]:
+    """Return the trained best version on each loss source, with that of the current one last."""
+    versions = [*(item.version for item in review.former_bests), review.best]
+    return list({item.step: item for item in versions if item and item.step}.values())
+
+
+def _keep_bests(review: Review, bests: list[Version]) -> Review:
+    """Keep `bests` in place of `review.rolled_back_best`, and that too if it is of another run."""
+    if not bests:
+        return review
+    kept, replaced = list(review.earlier_bests), review.rolled_back_best
+    if replaced is not None and replaced.run != bests[-1].run:
+        kept.append(replaced)
+    earlier_bests = (*kept, *bests[:-1])[-MAX_EARLIER_BEST_COUNT:]
+    return replace(review, rolled_back_best=bests[-1], earlier_bests=earlier_bests)
 
 
 def _may_be_better(restored: Version | None, best: Version) -> bool:

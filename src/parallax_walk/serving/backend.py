@@ -11,7 +11,8 @@ from parallax_walk.status import MemberReport, NodeStatus, RecoveryPlan, SiteSta
 
 
 class NodeBackend(Protocol):
-    def get_manifest(self) -> Manifest: ...
+    def get_manifest(self) -> Manifest:
+        """Its withdrawals and retentions name every known step and hash of their values."""
 
     def list_signed_manifests(self) -> list[bytes]:
         """Return the current manifest, followed by any that conflict with it."""
@@ -31,6 +32,9 @@ class NodeBackend(Protocol):
 
     def list_versions(self) -> list[VersionStatus]:
         """Return the published versions on this site's disk, oldest first."""
+
+    def list_pending_steps(self) -> list[int]:
+        """Return the published steps that this site keeps, and is still fetching or checking."""
 
     def get_version(self, step: int | None = None, renews_lease: bool = True) -> Version | None:
         """Return the stored published version at `step`, or the newest one if `step` is None.
@@ -55,7 +59,10 @@ class NodeBackend(Protocol):
         """Read the site's key and certificate, or raise StorageError. Call it in a thread."""
 
     async def store_weights(self, weights: Weights) -> None:
-        """Write the weights that the manifest orders to the disk, or raise StorageError."""
+        """Write the weights that the manifest orders to the disk, or raise StorageError.
+
+        Withdrawn weights raise ConfigurationError.
+        """
 
     async def read_ledger(self, first_slot: int, limit: int) -> list[Record]:
         """Return up to `limit` stored records from `first_slot` on. Slots may be missing."""

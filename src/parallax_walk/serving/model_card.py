@@ -50,6 +50,8 @@ class ModelCard(msgspec.Struct, frozen=True):
     files: dict[str, str] = {}
     # `update_count` is that of this run. `training_steps_by_site` includes the earlier ones.
     run: int | None = 1
+    # The `weights_hash` that an import of this export has. Release 0.6.0 wrote none.
+    values_hash: str | None = None
 
 
 class SiteCredentials(NamedTuple):

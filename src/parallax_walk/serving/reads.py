@@ -126,22 +126,30 @@ class Reader:
     ) -> Version:
         if pinned_step is None:
             return await self._backend.resolve_version(min_step)
-        published = self._backend.get_newest_record()[0].published
-        is_stored = self._backend.get_version(pinned_step, renews_lease) is not None
-        manifest = self._backend.get_manifest()
-        if not is_stored and pinned_step in list_withdrawn_steps(manifest, published):
-            reasons = [v.reason for v in manifest.withdrawn_versions if v.step == pinned_step]
-            message = f"the authority has withdrawn the version at step {pinned_step}"
-            message = ": ".join([message, *filter(None, reasons)])
-            raise ApiError(410, "version_withdrawn", message, "model")
-        # Waits for the node to catch up, and for a version that is still on its way.
-        await self._backend.resolve_version(pinned_step)
+        self._check_not_withdrawn(pinned_step)
+        try:
+            # Waits for the node to catch up, and for a version that is still on its way.
+            await self._backend.resolve_version(pinned_step)
+        finally:
+            self._check_not_withdrawn(pinned_step)
         version = self._backend.get_version(pinned_step, renews_lease)
+        if version is None and pinned_step in self._backend.list_pending_steps():
+            raise ReadRefusedError(f"this site is still fetching or checking step {pinned_step}")
         if version is None:
             steps = [stored.step for stored in self._backend.list_versions()]
             message = f"this site stores no version at step {pinned_step}; it stores {steps}"
             raise ApiError(404, "version_not_found", message, "model")
         return version
+
+    def _check_not_withdrawn(self, step: int) -> None:
+        manifest = self._backend.get_manifest()
+        published = self._backend.get_newest_record()[0].published
+        is_listed = step in list_withdrawn_steps(manifest, published)
+        if is_listed and self._backend.get_version(step, renews_lease=False) is None:
+            reasons = (item.reason for item in manifest.withdrawn_versions if item.step == step)
+            message = f"the authority has withdrawn the version at step {step}"
+            message = ": ".join([message, *dict.fromkeys(filter(None, reasons))])
+            raise ApiError(410, "version_withdrawn", message, "model")
 
     @asynccontextmanager
     async def start_answer(
@@ -189,7 +197,8 @@ class Reader:
 
     def get_inference(self, version: Version, is_pinned: bool = False) -> InferenceClient:
         """Return the client if it has the base model of `version`. Use it before any `await`."""
-        if self._backend.get_manifest().get_run(version.run).model == self.inference.model:
+        model = self._backend.get_manifest().get_run(version.run).model
+        if model.has_same_network(self.inference.model):
             return self.inference
         message = (
             f"step {version.step} belongs to run {self.get_run_number(version)}, whose base model "

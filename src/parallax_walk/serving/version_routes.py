@@ -11,9 +11,11 @@ from pathlib import Path
 from typing import IO
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from parallax_walk.adapter.codec import decode_weights
 from parallax_walk.adapter.export import write_peft_adapter
+from parallax_walk.adapter.identity import compute_values_hash
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.recovery_histories import get_active_order
@@ -92,11 +94,16 @@ class VersionRoutes:
             # A new site is still writing step 0.
             with suppress(ReadRefusedError):
                 await backend.resolve_version(0)
-        steps = list_withdrawn_steps(
-            backend.get_manifest(), backend.get_newest_record()[0].published
-        )
+        manifest, published = backend.get_manifest(), backend.get_newest_record()[0].published
+        hashes = {item.weights_hash.hex() for item in manifest.withdrawn_versions}
         return build_json_response(
-            {"object": "list", "data": backend.list_versions(), "withdrawn_steps": steps}
+            {
+                "object": "list",
+                "data": backend.list_versions(),
+                "pending_steps": backend.list_pending_steps(),
+                "withdrawn_steps": list_withdrawn_steps(manifest, published),
+                "withdrawn_hashes": sorted(hashes),
+            }
         )
 
     async def download_adapter(self, request: web.Request) -> web.StreamResponse:
@@ -134,7 +141,11 @@ class VersionRoutes:
         """Accept only the weights that the authority has ordered."""
         manifest, weights_hash = self._backend.get_manifest(), request.match_info["hash"]
         order = get_active_order(manifest)
-        if order is None or order.version.weights_hash.hex() != weights_hash:
+        if (
+            order is None
+            or order.version.weights_hash.hex() != weights_hash
+            or order.version.run.run_id != manifest.run.run_id
+        ):
             raise ConfigurationError(
                 f"manifest {manifest.serial} does not order this adapter; run `parallax consortium "
                 "rollback --adapter` and `parallax consortium push` first"
@@ -216,6 +227,7 @@ def write_archive(
     with tempfile.TemporaryDirectory() as staging, zipfile.ZipFile(archive, "w") as writer:
         directory = Path(staging, name)
         write_peft_adapter(directory, weights, model)
+        card = replace(card, values_hash=compute_values_hash(weights).hex())
         write_model_card(directory, card, credentials)
         for path in sorted(directory.iterdir()):
             writer.write(path, f"{name}/{path.name}")

@@ -10,15 +10,23 @@ from functools import partial
 import msgspec
 
 from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import VersionList
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.broadcast import NeighborBroadcast
-from parallax_walk.engine.versions.governance import get_retention_reason, is_withdrawn
+from parallax_walk.engine.versions.governance import (
+    check_not_withdrawn,
+    is_withdrawn,
+    may_serve,
+    resolve_orders,
+)
+from parallax_walk.engine.versions.identities import WeightIdentities
 from parallax_walk.engine.versions.read_leases import ReadLeases
-from parallax_walk.engine.versions.retention import select_retained_versions
+from parallax_walk.engine.versions.recovered import find_unlisted_retained, list_recovered_versions
+from parallax_walk.engine.versions.retention import select_kept_versions
 from parallax_walk.engine.versions.review import has_unpooled_report, is_verdict_pending
 from parallax_walk.engine.versions.runs import derive_run_weights
 from parallax_walk.engine.weights.cache import CachedWeights
@@ -28,7 +36,7 @@ from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 from parallax_walk.protocol.forks import is_same_history
-from parallax_walk.protocol.records import Kind, Record
+from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import RunStart, Version
 from parallax_walk.storage.layout import VERSIONS_KEY, decode_versions
 
@@ -39,6 +47,8 @@ MIN_SCRUB_INTERVAL_S, SCRUB_BYTES_PER_S = 5.0, 50e3
 # The sites of a large network start to download a staged version at random times within a window,
 # so that few of the token's links and relays are busy with it. See journal/version-spread.md.
 STAGGER_S_PER_SITE, MIN_STAGGERED_SITE_COUNT, MAX_STAGGER_INTERVAL_SHARE = 0.04, 50, 2 / 5
+# After that window and this share of the interval, a relay that cannot write is bypassed.
+OVERDUE_INTERVAL_SHARE = 1 / 4
 
 
 class Archive:
@@ -57,12 +67,17 @@ class Archive:
         self._newest_count = newest_count
         self.broadcast = NeighborBroadcast(context, neighbors)
         self.leases = ReadLeases(context, replica)
+        self._identities = WeightIdentities(context, replica, weights)
+        self._updated_revision = self._identities.revision
+        # The result of `get_manifest`, the `versions` that it permits, and the inputs of both.
+        self._resolved_manifest = context.manifest
+        self._permitted: list[Version] = []
+        self._resolved_inputs: tuple[object, object, int] = None, None, -1
         # Release 0.2.0 also listed the staged version.
         stored = decode_versions(context.host.disk.store.read_value(VERSIONS_KEY))
         # The published versions to retain, oldest first. Their files may be missing.
         self.versions = [item for item in stored if item.step <= replica.anchor.published.step]
         self._stored_step = max((item.step for item in self.list_published()), default=-1)
-        self._generation = replica.anchor.generation
         self._neighbor_lists: dict[int, VersionList] = {}
         self._missing: list[Version] = []
         # A reply cannot be cancelled, so these finish before a newer version is requested.
@@ -82,11 +97,21 @@ class Archive:
         replica.add_commit_listener(self._record_commits)
         context.network.subscribe(VersionList, self._receive_list)
 
+    def get_manifest(self) -> Manifest:
+        """Return the site's manifest, with its orders resolved to every known step and hash."""
+        self._update_orders()
+        return self._resolved_manifest
+
     def list_published(self) -> list[Version]:
         """Return the published versions that this site can serve, oldest first."""
-        manifest, runs = self._context.manifest, self._context.manifest.runs
-        stored = [item for item in self.versions if self._weights.has_snapshot(item.weights_hash)]
-        return [v for v in stored if v.run.run_id in runs and not is_withdrawn(manifest, v)]
+        self._update_orders()
+        return [item for item in self._permitted if self._weights.has_snapshot(item.weights_hash)]
+
+    def list_pending_steps(self) -> list[int]:
+        """Return the steps that this site will serve once it has fetched and identified them."""
+        manifest, served = self.get_manifest(), set(self.list_published())
+        versions = (item for item in self.versions if item not in served)
+        return [v.step for v in versions if may_serve(manifest, v, True) and self.is_available(v)]
 
     def is_downloading(self) -> bool:
         return bool(self._downloads)
@@ -97,7 +122,7 @@ class Archive:
 
     def get_pinned_hashes(self) -> list[bytes]:
         # A retained file stays even if a recovery has left its version out of the history.
-        retained = [item.weights_hash for item in self._context.manifest.retained_versions]
+        retained = [item.weights_hash for item in self.get_manifest().retained_versions]
         return [*(item.weights_hash for item in self._list_required()), *retained]
 
     def require_weights(self, version: Version) -> CachedWeights | None:
@@ -106,6 +131,17 @@ class Archive:
         return self._weights.require(
             _get_purpose(version), version.weights_hash, find_sources, PUBLICATION_PRIORITY
         )
+
+    def require_target(self, version: Version) -> CachedWeights | None:
+        """Like `require_weights`, but None until `get_manifest` shows if they are withdrawn."""
+        entry = self.require_weights(version)
+        return entry if entry and self._identify_weights(entry.weights) else None
+
+    def check_import(self, weights: Weights) -> bool:
+        """Raise ConfigurationError for withdrawn weights. Callers repeat this until it is True."""
+        is_identified = self._identify_weights(weights)
+        check_not_withdrawn(self.get_manifest(), weights.weights_hash)
+        return is_identified
 
     def store_weights(self, weights: Weights) -> None:
         """Start writing a snapshot. It is deleted again unless a required version has its hash."""
@@ -119,12 +155,16 @@ class Archive:
         )
 
     def poll(self) -> None:
+        now, identities = self._context.get_time(), self._identities
+        if now >= self._update_at or identities.revision != self._updated_revision:
+            if self._replica.is_caught_up:
+                self._update_at = now + UPDATE_INTERVAL_S
+                self._update_versions()
+            # A site that cannot catch up still lists and exports its versions.
+            identities.identify_next_file(self._list_required())
+            self._updated_revision = identities.revision
         if not self._replica.is_caught_up:
             return
-        now = self._context.get_time()
-        if now >= self._update_at:
-            self._update_at = now + UPDATE_INTERVAL_S
-            self._update_versions()
         if self._downloads or self._missing or self._incoming:
             self._download_versions()
         self.broadcast.poll()
@@ -139,6 +179,33 @@ class Archive:
         return min(
             STAGGER_S_PER_SITE * max(0, site_count - MIN_STAGGERED_SITE_COUNT),
             MAX_STAGGER_INTERVAL_SHARE * context.manifest.walk.publish_interval_s,
+        )
+
+    def _identify_weights(self, weights: Weights) -> bool:
+        """Return whether `get_manifest` shows if `weights` are withdrawn, or start to find out."""
+        has_withdrawals = bool(self._context.manifest.withdrawn_versions)
+        if not has_withdrawals or self._identities.is_identified(weights.weights_hash):
+            return True
+        self._identities.identify_weights(weights)
+        return False
+
+    def _update_orders(self) -> None:
+        manifest, identities = self._context.manifest, self._identities
+        old_manifest, old_versions, old_revision = self._resolved_inputs
+        is_current = manifest is old_manifest and self.versions is old_versions
+        if not is_current or identities.revision != old_revision:
+            self._resolved_inputs = manifest, self.versions, identities.revision
+            self._resolved_manifest = resolved = self._resolve_orders(self.versions)
+            self._permitted = [
+                item
+                for item in self.versions
+                if may_serve(resolved, item, identities.is_identified(item.weights_hash))
+            ]
+
+    def _resolve_orders(self, versions: list[Version]) -> Manifest:
+        manifest, identities = self._context.manifest, self._identities
+        return resolve_orders(
+            manifest, versions, identities.recorded_steps, identities.get_identity
         )
 
     def _download_versions(self) -> None:
@@ -180,7 +247,8 @@ class Archive:
         versions = [anchor.published]
         if is_verdict_pending(anchor) or has_unpooled_report(anchor):
             versions.append(anchor.staged)
-        if rollback is not None and rollback.serial > anchor.rollback_serial:
+        is_pending = rollback is not None and rollback.serial > anchor.rollback_serial
+        if rollback and is_pending and not is_withdrawn(self.get_manifest(), rollback.version):
             versions.append(rollback.version)
         references = filter(None, [anchor.review.baseline, anchor.review.verified])
         return [*versions, *references, *self._list_initial_versions(), *reversed(self.versions)]
@@ -200,9 +268,12 @@ class Archive:
         ]
 
     def _update_versions(self) -> None:
-        anchor, weights = self._replica.anchor, self._weights
+        anchor, manifest, weights = self._replica.anchor, self._context.manifest, self._weights
         self.leases.expire_leases()
-        self._merge_versions(self._list_neighbor_versions())
+        unlisted = find_unlisted_retained(manifest, anchor, self.versions, weights)
+        self._merge_versions([*unlisted, *self._list_neighbor_versions()])
+        order = manifest.rollback
+        self._identities.store_names([*self._list_required(), *([order.version] if order else [])])
         required = {item.weights_hash: item for item in reversed(self._list_required())}
         stored_hashes = sorted(item for item in required if weights.has_snapshot(item))
         self._log_stored_versions(stored_hashes)
@@ -214,8 +285,10 @@ class Archive:
             if version.weights_hash not in stored_hashes
             and (version in (anchor.published, anchor.staged) or self.is_available(version))
         ]
-        self.broadcast.set_message(VersionList(self._listed_anchor, self.versions, stored_hashes))
-        manifest = self._context.manifest
+        message = VersionList(
+            self._listed_anchor, self.versions, stored_hashes, self._identities.get_shared_names()
+        )
+        self.broadcast.set_message(message)
         is_lost = anchor.step and not self.is_available(manifest.genesis.published)
         if is_lost and self._neighbor_lists and self._initial.is_derivable:
             self._derive_weights(self._initial.derive_weights)
@@ -225,32 +298,22 @@ class Archive:
                 self._derive_weights(partial(derive_run_weights, self._context, manifest, run))
 
     def _merge_versions(self, versions: list[Version]) -> None:
-        anchor, manifest = self._replica.anchor, self._context.manifest
-        reviewed = anchor.review.list_versions()
-        known = (*reviewed, manifest.genesis.published, *versions, *self.versions, anchor.published)
-        by_step = {item.step: item for item in known if item.step <= anchor.published.step}
+        anchor, genesis = self._replica.anchor, self._context.manifest.genesis
+        # The review has its base model at step 0 in every run.
+        reviewed = [item for item in anchor.review.list_versions() if item.step]
+        known = [*reviewed, genesis.published, *versions, *self.versions, anchor.published]
+        self._identities.record_versions(known)
         # Readers keep the newest stored version until a later one is stored.
-        pinned_steps = {item.step for item in (*reviewed, *self.list_published()[-1:])}
-        pinned_steps.update(item.step for item in (*self._downloads, self._incoming) if item)
-        # The version that release 0.2.0 kept as its best.
-        if earlier := [v for v in by_step.values() if v.held_out_loss and not v.loss_source]:
-            pinned_steps.add(min(earlier, key=lambda item: item.held_out_loss or 0.0).step)
-        if manifest.rollback is not None:
-            pinned_steps.add(manifest.rollback.version.step)
-        pinned_steps.update((0, anchor.published.step))
-        initial = (v for v in by_step.values() if v.run == anchor.run and not v.update_count)
-        pinned_steps.update(item.step for item in initial)
-        # A withdrawn version stays only while a verdict or a recovery can need its weights.
-        candidates = [
-            item
-            for item in by_step.values()
-            if item.step in pinned_steps or not is_withdrawn(manifest, item)
-        ]
-        pinned_steps.update(
+        busy = filter(None, (*self.list_published()[-1:], *self._downloads, self._incoming))
+        kept = select_kept_versions(
+            self._resolve_orders(known),
+            anchor,
+            known,
+            self._newest_count,
             self.leases.list_steps(),
-            (item.step for item in candidates if get_retention_reason(manifest, item) is not None),
+            {item.step for item in busy},
         )
-        self._set_versions(select_retained_versions(candidates, self._newest_count, pinned_steps))
+        self._set_versions(kept)
 
     def _set_versions(self, versions: list[Version]) -> None:
         if versions != self.versions:
@@ -270,9 +333,17 @@ class Archive:
 
     def _record_commits(self, records: list[Record]) -> None:
         anchor = records[-1]
-        if anchor.generation != self._generation:
-            self._set_versions(self._list_recovered_versions(anchor))
-            self._generation, self._anchor_versions = anchor.generation, None
+        if anchor.generation != self._listed_anchor.generation:
+            versions = list_recovered_versions(
+                self.get_manifest(),
+                self._listed_anchor,
+                anchor,
+                self.versions,
+                self.leases.list_steps(),
+                self._replica.has_left_fork,
+            )
+            self._set_versions(versions)
+            self._anchor_versions = None
             last_step = max((item.step for item in self.versions), default=0)
             self._stored_step = min(self._stored_step, last_step)
         anchor_versions = (anchor.staged, anchor.published, anchor.review, anchor.election_id)
@@ -283,17 +354,10 @@ class Archive:
             )
             self._request_update()
 
-    def _list_recovered_versions(self, record: Record) -> list[Version]:
-        """Return the versions that stay after `record`, the first one of a new generation."""
-        if record.recovery is not None:
-            return list(record.recovery.versions)
-        # A record from before release 0.5.0 does not list them.
-        is_next = record.kind is Kind.RECOVER and record.generation == self._generation + 1
-        last_step = record.published.step if is_next and not self._replica.has_left_fork else 0
-        return [item for item in self.versions if item.step <= last_step]
-
     def _receive_list(self, origin: int, message: VersionList) -> None:
         previous, self._neighbor_lists[origin] = self._neighbor_lists.get(origin), message
+        if previous is None or message.names != previous.names:
+            self._identities.merge_names(message.names)
         if message != previous:
             self._request_update()
 
@@ -309,10 +373,18 @@ class Archive:
         is_seed = self._context.voter in self._replica.anchor.child_acceptors
         # A neighbor that cannot write does not pass versions on.
         durable = self._context.topology.get_view().durable
-        if version == self._replica.anchor.published:
+        if version == self._replica.anchor.published or self._is_spread_overdue(version):
             is_seed = is_seed or self._neighbors.has_any_outside(durable)
         acceptors = get_acceptor_sites(self._replica.committed) if is_seed else []
         return [self._list_neighbor_sources(version), acceptors]
+
+    def _is_spread_overdue(self, version: Version) -> bool:
+        """Return whether `version` is staged, and a neighbor should have had it by now."""
+        (staged, download_at), context = self._staged_download, self._context
+        delay_s = (
+            self.get_stagger_s() + OVERDUE_INTERVAL_SHARE * context.manifest.walk.publish_interval_s
+        )
+        return version == staged and context.get_time() >= download_at + delay_s
 
     def _derive_weights(self, derive: Callable[[], Weights]) -> None:
         def store_weights(result: Weights | ParallaxError) -> None:

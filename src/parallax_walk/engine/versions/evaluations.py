@@ -126,6 +126,14 @@ class Evaluations:
         deadline_s = max(min_wait_s, spread_s + STRAGGLER_FACTOR * times_s[count - 1])
         return reports if waited_s >= deadline_s else None
 
+    def has_reachable_copy(self, record: Record) -> bool:
+        """Return whether another site that is still in service has evaluated `record.staged`."""
+        context, current = self._context, self._current
+        if current is None or _get_key(current) != self._create_key(record):
+            return False
+        sites = {site for site, report in current.reports.items() if report.measurement}
+        return not context.topology.get_view().durable.isdisjoint(sites - {context.site})
+
     def list_missing_sites(self) -> list[int]:
         """Return the members without a report, unless the limit on answers was reached."""
         current = self._current

@@ -22,6 +22,7 @@ _HOLD_TEMPLATES: dict[str, str] = {
         "its loss at {site} is about {value:.2f} above that of step {baseline_step}"
     ),
     HoldCause.REPETITION: "{value:.0%} of the text that it generates is one repeated string",
+    HoldCause.WITHDRAWN: "the authority has withdrawn its weights",
     HoldCause.UNVERIFIED: (
         "its loss differs from that of step {baseline_step} by {value:+.2f} +-{error:.2f}, which "
         "does not show that it is within the limit"

@@ -22,7 +22,7 @@ from parallax_walk.engine.versions.explanations import (
     explain_publication,
     explain_withdrawal,
 )
-from parallax_walk.engine.versions.governance import replace_excluded_best
+from parallax_walk.engine.versions.governance import is_withdrawn, replace_excluded_best
 from parallax_walk.engine.versions.review import (
     count_updates_at,
     get_current_hold,
@@ -37,7 +37,7 @@ from parallax_walk.engine.versions.review import (
 )
 from parallax_walk.engine.versions.runs import RunStarter
 from parallax_walk.engine.versions.status import describe_versions
-from parallax_walk.engine.versions.verdict import judge_version
+from parallax_walk.engine.versions.verdict import hold_withdrawn_version, judge_version
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import (
@@ -69,7 +69,7 @@ RETRIED_CAUSES = (
     AbstentionCause.NO_REPORT,
 )
 MAX_RETRY_DELAY_S = 600.0
-# After a start, reads wait this long for a neighbor's manifest. It is below their timeout.
+# A site that is left behind has no links. After a start, its reads wait this long for a manifest.
 MANIFEST_TIMEOUT_S = 5.0
 
 
@@ -109,19 +109,20 @@ class Publisher:
         serial = self._context.manifest.serial
         if serial < self._replica.anchor.manifest_serial:
             return True
-        if self._context.get_time() >= self._started_at + MANIFEST_TIMEOUT_S:
-            return False
-        serials = [status.manifests[0].serial for _, status in self._neighbors.list_statuses()]
-        return not serials or serial < max(serials)
+        if serials := [item.manifests[0].serial for _, item in self._neighbors.list_statuses()]:
+            return serial < max(serials)
+        return self._context.get_time() < self._started_at + MANIFEST_TIMEOUT_S
 
     def describe_versions(self) -> list[VersionStatus]:
         """An excluded version is not `best` even before a record names its replacement."""
         anchor = self._replica.anchor
         review = self._replace_best(anchor, get_version_fields(anchor)).review
-        return describe_versions(self._context.manifest, review, self.list_published(), anchor.run)
+        return describe_versions(
+            self.archive.get_manifest(), review, self.list_published(), anchor.run
+        )
 
     def get_notice(self) -> str | None:
-        manifest, anchor = self._context.manifest, self._replica.anchor
+        manifest, anchor = self.archive.get_manifest(), self._replica.anchor
         parts = [
             explain_withdrawal(manifest, anchor.published),
             explain_missing_retained(manifest, self.list_published()),
@@ -129,10 +130,14 @@ class Publisher:
         ]
         return "; ".join(filter(None, parts)) or None
 
+    def explain_damage(self, record: Record) -> str:
+        return explain_damage_pause(self.archive.get_manifest(), record)
+
     def get_pending_rollback(self, parent: Record) -> Rollback | None:
         """Return the order that the child of `parent` must carry out.
 
         An order for a version that is gone does not stop the walk. An import waits for its upload.
+        An order for withdrawn weights is void.
         """
         if is_run_pending(self._context.manifest, parent):
             fields = self._advance_versions(parent, parent.create_version(parent.walk_time_ms))
@@ -143,6 +148,8 @@ class Publisher:
         ):
             return None
         if order is None or not self._replica.may_publish(parent):
+            return None
+        if is_withdrawn(self.archive.get_manifest(), order.version):
             return None
         return order if order.is_import or self.archive.is_available(order.version) else None
 
@@ -165,11 +172,11 @@ class Publisher:
 
     def _replace_best(self, parent: Record, fields: VersionFields) -> VersionFields:
         versions = [*self.archive.versions, fields.published]
-        review = replace_excluded_best(self._context.manifest, parent, fields.review, versions)
+        review = replace_excluded_best(self.archive.get_manifest(), parent, fields.review, versions)
         return fields._replace(review=review)
 
     def _advance_versions(self, parent: Record, current: Version) -> VersionFields:
-        manifest, fields = self._context.manifest, get_version_fields(parent)
+        manifest, fields = self.archive.get_manifest(), get_version_fields(parent)
         age_s = (current.walk_time_ms - parent.staged.walk_time_ms) / 1000
         interval_s, review = manifest.walk.publish_interval_s, get_review(manifest, parent)
         source = parent.review.loss_source
@@ -178,6 +185,8 @@ class Publisher:
             fields = fields._replace(review=review)
         trainable_count = len(self._context.topology.get_ready_view().trainable)
         if is_verdict_pending(parent):
+            if is_withdrawn(manifest, parent.staged):
+                return fields._replace(review=hold_withdrawn_version(review, parent.staged))
             transfer_s = self._context.snapshot_size / self._context.network.slowest_bytes_per_s
             spread_s = SPREAD_BASE_S + SPREAD_TRANSFER_COUNT * transfer_s
             if self._weights.has_snapshot(parent.staged.weights_hash):
@@ -197,7 +206,9 @@ class Publisher:
             spreading_s = min(age_s, self._context.get_time() - self._staged_at)
             is_committed = parent.staged == self._replica.anchor.staged
             is_due = is_committed and spreading_s >= interval_s + 8 * spread_s
-            if self.archive.is_available(parent.staged):
+            if self.archive.is_available(parent.staged) or self.evaluations.has_reachable_copy(
+                parent
+            ):
                 # Only this site is behind, and a new version would cancel the others' evaluation.
                 is_due = age_s >= interval_s + 8 * spread_s + VERDICT_TIMEOUT_S
         elif is_damage_lasting(manifest, parent):
@@ -303,8 +314,7 @@ class Publisher:
                 cause = explain_hold(context.manifest, held)
                 context.log_event(events.VersionHeld(step=held.step, cause=cause))
                 if is_damage_lasting(context.manifest, record):
-                    cause = explain_damage_pause(context.manifest, record)
-                    context.log_event(events.WalkPausedByDamage(cause=cause))
+                    context.log_event(events.WalkPausedByDamage(cause=self.explain_damage(record)))
 
 
 def _reopen_verdict(review: Review) -> Review:

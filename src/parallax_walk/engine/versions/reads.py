@@ -75,18 +75,19 @@ class Reads:
                 self._reads.append(read)
 
     def _explain_refusal(self, read: Read, versions: list[Version]) -> str:
+        manifest = self._publisher.archive.get_manifest()
         if notice := self._context.upgrades.describe_outdated_release():
             return notice
         if not self._replica.is_caught_up:
             return "this site has restarted and has not caught up with the network yet"
         if self._publisher.may_lack_withdrawals():
-            return f"this site has not received manifest {self._replica.anchor.manifest_serial} yet"
+            return f"this site has not received the successor of manifest {manifest.serial} yet"
         if read.min_step is None:
             return (
                 "a quorum of acceptors did not confirm the published step; "
                 "send min_step to read from this site's own versions"
             )
-        if notice := explain_withdrawal(self._context.manifest, self._replica.anchor.published):
+        if notice := explain_withdrawal(manifest, self._replica.anchor.published):
             return notice
         newest = f"step {versions[-1].step}" if versions else "no version"
         return f"the read needs step {read.min_step} or later, and this site has {newest}"

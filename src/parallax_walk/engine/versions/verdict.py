@@ -127,6 +127,13 @@ def judge_version(
     return _hold_version(review, held)
 
 
+def hold_withdrawn_version(review: Review, version: Version) -> Review:
+    """Publishing it would stop the reads of the newest version."""
+    baseline_step = review.baseline.step if review.baseline else 0
+    held = HeldVersion(version.step, HoldCause.WITHDRAWN, 0.0, baseline_step)
+    return _hold_version(review, held).review
+
+
 def _record_missing_sites(review: Review, sites: Sequence[int]) -> Review:
     """At least one of `sites` is listed, because an idle walk's retry depends on that."""
     missing = [Abstention(site, AbstentionCause.NO_REPORT) for site in sites]

@@ -303,7 +303,7 @@ class Turn:
         )
 
     def _start_rollback(self, rollback: Rollback) -> None:
-        target = self._publisher.archive.require_weights(rollback.version)
+        target = self._publisher.archive.require_target(rollback.version)
         if target is None:
             self._wait_for_version(rollback)
             return
