@@ -17,7 +17,7 @@ from parallax_walk.admin.membership_merge import (
 )
 from parallax_walk.admin.retired_manifests import describe_changes, retire_added_indexes
 from parallax_walk.admin.runs import merge_runs
-from parallax_walk.admin.versions import merge_version_orders
+from parallax_walk.admin.versions import is_order_void, merge_version_orders
 from parallax_walk.config.manifest import Manifest, RecoveryHistory, Rollback
 from parallax_walk.config.manifest_certificates import (
     has_other_ca,
@@ -79,6 +79,8 @@ def sign_reconciliation(
             order = _merge_orders(kept, incoming, base, merged, new_serial)
             is_adopted = order == incoming.rollback != kept.rollback
             if order and is_adopted and _has_ordered_target(authority, order, base):
+                order = None
+            if order and is_order_void(merged, order):
                 order = None
             if order is None or order.serial != new_serial:
                 # Any order that `merged` has from now on is one of `others`.
@@ -193,12 +195,21 @@ def _choose_order_serial(
     # Until `other_serial` is committed, an order that it canceled or replaced can still commit.
     if order is None or newest_record.manifest_serial < other_serial:
         return None
-    if order.serial <= newest_record.rollback_serial:
-        # No site can carry it out under `order.serial` any more.
-        return max(authority.load_manifest().serial, other_serial) + 1
-    # A site whose manifest has not arrived can, so a second serial could repeat it.
-    may_be_skipped = any(item.rollback and item.rollback.serial >= order.serial for item in others)
-    return None if may_be_skipped else order.serial
+    done_serial, run_id = newest_record.rollback_serial, order.version.run.run_id
+    serials = [done_serial, *(item.rollback.serial for item in others if item.rollback)]
+    # The record that starts a run raises `rollback_serial` too, by at least one.
+    serials += [
+        max(item.run.serial, max(serials) + 1)
+        for item in others
+        if item.run.run_id not in (run_id, newest_record.run.run_id)
+    ]
+    start_count = int(run_id != newest_record.run.run_id)
+    serial = order.serial
+    # Under a higher one, a site whose manifest has not arrived can carry it out, and a second
+    # serial could repeat it.
+    if serial <= done_serial + start_count:
+        serial = max(authority.load_manifest().serial, other_serial) + 1
+    return serial if serial > max(serials) + start_count else None
 
 
 def _has_ordered_target(authority: Authority, order: Rollback, base: Manifest | None) -> bool:
@@ -232,7 +243,9 @@ def _merge_orders(
     if order is None:
         return None
     # A canceled order of `kept` may have been carried out under a serial that is at least as high.
-    may_be_skipped = kept.rollback is None and kept.serial > order.serial
+    # The start of a run of `incoming` then raises the ledger's serial once more.
+    start_count = int(incoming.run.run_id not in kept.runs)
+    may_be_skipped = kept.rollback is None and kept.serial + start_count > order.serial
     # A ledger that a recovery in `merged` abandons cannot show that it has carried out `order`.
     may_be_repeated = incoming.recovery_histories != merged.recovery_histories
     return None if may_be_skipped or may_be_repeated else order
@@ -243,6 +256,11 @@ def _describe_order(parent: Manifest, merged: Manifest, is_unpushed: bool = Fals
         return
     if merged.rollback is not None and merged.rollback.version == order.version:
         yield f"the order for {order.describe_order()} is kept; `rollback --cancel` withdraws it"
+    elif is_order_void(merged, order):
+        yield (
+            f"the order for {order.describe_order()} is withdrawn, because its weights are "
+            f"withdrawn or are not for run {len(merged.runs)}"
+        )
     elif merged.rollback is not None:
         yield (
             f"the order for {order.describe_order()} is withdrawn, unless it was carried out, "
