@@ -86,7 +86,7 @@ def test_no_read_goes_back_and_no_step_repeats_after_a_lossy_recovery():
     simulation.wait_for_saves(10)
     kept, backups = checker.chosen[-3], simulation.create_backups()
     simulation.wait_for_saves(10)
-    lost, island = checker.chosen[-1], [15]
+    lost, island = checker.history.witnessed, [15]
     simulation.stop_sites(island)
     others = simulation.list_others(island)
     simulation.restore_sites(others, backups, "file_copy")
