@@ -12,6 +12,7 @@ from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.files import find_model_directory
 from parallax_walk.model.pinning import pin_model
+from parallax_walk.serving.client import Client
 from parallax_walk.status import VersionStatus
 from tests.admin.consortia import create_consortium, run_command
 from tests.model.checkpoints import save_model
@@ -97,6 +98,14 @@ def test_reconciliation_lists_the_runs_of_both_copies(authorities, has_own_run):
     names = [item.model.name for item in merged.runs.values()]
     assert names[1:] == ["other", "kept"][: 1 + has_own_run]
     assert any("different runs" in warning for warning in warnings)
+
+
+def test_rollback_to_a_listed_step_of_an_earlier_run_is_not_signed(authority, monkeypatch):
+    current, listed = sign_run(authority, "second"), VersionStatus(5, "ab" * 32, None, False, run=1)
+    monkeypatch.setattr(Client, "find_version", lambda *_: listed)
+    with pytest.raises(ConfigurationError, match="step 5 belongs to run 1"):
+        run_command("consortium", "rollback", 5)
+    assert authority.load_manifest() == current
 
 
 def test_run_keeps_the_date_of_the_chat_template(authority, tmp_path):

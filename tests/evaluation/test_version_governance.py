@@ -158,3 +158,9 @@ def test_best_that_release_0_5_0_kept_through_a_rollback_is_replaced(simulation,
     target = simulation.get_archive(0).list_published()[-2]
     simulation.roll_back(target)
     assert simulation.get_best_hash() == target.weights_hash
+
+
+def test_status_names_the_wait_for_the_leases_of_replaced_acceptors(simulation, monkeypatch):
+    assert simulation.get_status(0).publication_notice is None
+    monkeypatch.setattr("parallax_walk.protocol.leases.may_publish", lambda *_: False)
+    assert "read leases" in simulation.get_status(0).publication_notice

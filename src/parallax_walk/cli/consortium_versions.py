@@ -71,7 +71,9 @@ def order_rollback(
         manifest = authority.load_manifest()
         # Step 0 stands for the base model of the current run.
         target = b"" if step else manifest.run.weights_hash
-        target = target or _find_hash(manifest, step, weights_hash, urls, api_key, ca_file)
+        target = target or _find_hash(
+            manifest, step, weights_hash, urls, api_key, ca_file, requires_current_run=True
+        )
         version = Version(step, target, 0)
         check_not_withdrawn(manifest, version.weights_hash)
     sign_change(authority, changes.order_rollback(authority.load_manifest(), version), as_json)
@@ -185,16 +187,23 @@ def _find_hash(
     urls: UrlOption,
     api_key: ApiKeyOption,
     ca_file: CaFileOption,
+    requires_current_run: bool = False,
 ) -> bytes:
     """Return `weights_hash` as bytes, or else the hash that a node lists for `step`."""
     if weights_hash is None:
         try:
             with create_client(urls, api_key, ca_file) as client:
-                weights_hash = client.find_version(step, manifest.genesis.hash.hex()).weights_hash
+                listed = client.find_version(step, manifest.genesis.hash.hex())
         except ParallaxError:
             if any(item.step == step for item in manifest.withdrawn_versions):
                 raise ConfigurationError(f"step {step} is withdrawn") from None
             raise
+        if requires_current_run and listed.run != (number := len(manifest.runs)):
+            raise ConfigurationError(
+                f"step {step} belongs to run {listed.run}, and a rollback stays within run "
+                f"{number}; export the version for `rollback --adapter`"
+            )
+        weights_hash = listed.weights_hash
     if not re.fullmatch("[0-9a-fA-F]{64}", weights_hash):
         raise ConfigurationError("--weights-hash must have 64 hexadecimal digits")
     return bytes.fromhex(weights_hash)

@@ -12,6 +12,7 @@ from parallax_walk.engine.versions.review import (
     is_private_source,
     is_verdict_pending,
 )
+from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import AbstentionCause, HeldVersion, HoldCause, Version
 
@@ -53,6 +54,10 @@ _EVIDENCE_ADVICE = (
 IMPORT_PAUSE_REASON = (
     "the manifest orders an adapter that this site has not received; run `parallax import "
     "ADAPTER_DIRECTORY` at any site, or `parallax consortium rollback --cancel`"
+)
+LEASE_WAIT_NOTICE = (
+    f"the acceptors were replaced, so the next publication waits up to {RECOVERY_DELAY_S:g} s for "
+    "the read leases of the former ones to expire"
 )
 
 

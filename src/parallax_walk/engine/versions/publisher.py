@@ -16,6 +16,7 @@ from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.versions.evaluations import Evaluations
 from parallax_walk.engine.versions.explanations import (
+    LEASE_WAIT_NOTICE,
     explain_damage_pause,
     explain_hold,
     explain_missing_retained,
@@ -127,6 +128,7 @@ class Publisher:
             explain_withdrawal(manifest, anchor.published),
             explain_missing_retained(manifest, self.list_published()),
             explain_publication(manifest, anchor),
+            None if self._replica.may_publish(anchor) else LEASE_WAIT_NOTICE,
         ]
         return "; ".join(filter(None, parts)) or None
 
