@@ -79,6 +79,8 @@ def test_charge_that_hangs_after_the_last_state_write_ends_the_visit(state_disk_
     hung_visits = []
     simulation.hosts[1].trainer.start_visit = lambda *arguments: hung_visits.append(arguments)
     assert simulation.loop.run_until(lambda: hung_visits, 5)
+    # A first failed visit causes no exclusion, so the site's next turn can precede the saves.
+    del simulation.hosts[1].trainer.start_visit
     simulation.loop.run_for(4)
     simulation.machines[1].disk_slowdown = state_disk_slowdown
     simulation.wait_for_saves(3, timeout_s=timeouts.WRITE_TIMEOUT_S)
