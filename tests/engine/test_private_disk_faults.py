@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.reservations.messages import BatchProposal
+from parallax_walk.protocol.records import Kind
 from parallax_walk.protocol.reservation_table import Batch
 from tests.engine.test_disk_faults import count_events, delay_writes
 from tests.simulator.scripted import ScriptedSimulation
@@ -83,4 +84,10 @@ def test_charge_that_hangs_after_the_last_state_write_ends_the_visit(state_disk_
     del simulation.hosts[1].trainer.start_visit
     simulation.loop.run_for(4)
     simulation.machines[1].disk_slowdown = state_disk_slowdown
-    simulation.wait_for_saves(3, timeout_s=timeouts.WRITE_TIMEOUT_S)
+    chosen, visit_s = simulation.checker.chosen, simulation.schedule.scenario.train_ms / 1000
+    slot, timeout_s = chosen[-1].slot, timeouts.WRITE_TIMEOUT_S - 3 * visit_s
+    assert simulation.loop.run_until(
+        lambda: any((item.author, item.kind) == (1, Kind.SKIP) for item in chosen[slot:]), timeout_s
+    )
+    # An update that the hung site receives is not saved, which can add one visit.
+    simulation.wait_for_saves(3, timeout_s=6 * visit_s)
