@@ -13,6 +13,7 @@ from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.migrations.spending import may_have_unrecorded_period
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.protocol.reservations import Guarantee
+from parallax_walk.storage.companion_files import get_companion_path
 from parallax_walk.storage.layout import has_legacy_state
 from parallax_walk.storage.ledger_reader import is_legacy_directory, read_value
 from parallax_walk.storage.state_directory import DATABASE_NAME
@@ -119,7 +120,7 @@ def predict_contribution(config: NodeConfig, manifest: Manifest) -> Contribution
     cohort = open_site_budget(config, manifest).read_status(settings.privacy).cohort
     unit_count = cohort.eligible_count if cohort else notes.training_unit_count
     plan = plan_next_step(config, manifest, max(1, unit_count))
-    survey_path = Path(config.notes.privacy_budget_file).with_suffix(SURVEY_SUFFIX)
+    survey_path = get_companion_path(Path(config.notes.privacy_budget_file), SURVEY_SUFFIX)
     step = StepPlan(plan.sample_rate, plan.noise_multiplier, settings.sequence_length)
     surveys = LengthSurveys(lambda *_: None, survey_path)
     surveys.run_id = settings.privacy.run_id

@@ -11,6 +11,7 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.reservations import Guarantee, select_stricter
+from parallax_walk.storage.companion_files import get_companion_path
 from parallax_walk.storage.files import write_file
 from parallax_walk.storage.ledger_reader import read_manifests
 from parallax_walk.storage.state_directory import DATABASE_NAME
@@ -169,7 +170,7 @@ def store_enrolment(config: NodeConfig, enrolment: Enrolment) -> None:
 
 
 def _get_enrolment_path(config: NodeConfig) -> Path:
-    return Path(config.notes.privacy_budget_file).with_suffix(".enrolment.toml")
+    return get_companion_path(Path(config.notes.privacy_budget_file), ".enrolment.toml")
 
 
 def _describe_missing_enrolment(manifest: Manifest) -> str:

@@ -32,6 +32,7 @@ from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.overlay.manifest_exchange import ManifestExchange
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.serving.server import ApiServer
+from parallax_walk.storage.companion_files import claim_companion_names
 from parallax_walk.storage.continuity import create_runtime_directory
 from parallax_walk.threads import RetryingExecutor
 from parallax_walk.training.privacy.budget import add_budget_copies, open_budget
@@ -76,6 +77,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
     async with AsyncExitStack() as stack:
         signed_manifest = Path(config.manifest_file).read_bytes()
+        claim_companion_names(Path(config.notes.privacy_budget_file))
         store = stack.enter_context(closing(open_store(config, signed_manifest)))
         host = AsyncioHost(config, store)
         stack.callback(_close_host, host)

@@ -16,6 +16,7 @@ from blake3 import blake3
 from parallax_walk.adapter.update import BLOCK_LENGTH, gather_blocks
 from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.config.model import ModelSpec, TrainingSettings
+from parallax_walk.storage.companion_files import get_companion_path
 from parallax_walk.training.privacy import step_size
 
 _CHECKPOINT_SUFFIX = ".momentum"
@@ -68,7 +69,7 @@ class CheckpointFile:
     """
 
     def __init__(self, budget_path: Path, model: ModelSpec, settings: TrainingSettings) -> None:
-        self._path = budget_path.with_suffix(_CHECKPOINT_SUFFIX)
+        self._path = get_companion_path(budget_path, _CHECKPOINT_SUFFIX)
         self._parameter_count = count = model.parameter_count
         self._max_block_count = step_size.select_step_size(settings, count, math.inf).block_count
         # The checksum includes these, so the file of another model or sparsity counts as damaged.

@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 
 from parallax_walk.config.model import TrainingSettings
+from parallax_walk.storage.companion_files import get_companion_path
 
 # Without privacy, a site with fewer training notes than this takes smaller steps,
 # because it repeats them so often that the model would recite them.
@@ -129,7 +130,7 @@ def describe_plain_visit(settings: TrainingSettings, note_count: int) -> Contrib
 
 def store_slow_contribution(budget_path: Path, contribution: Contribution) -> None:
     """Keep a private visit that was limited by speed for `doctor`, until one is not."""
-    path = budget_path.with_suffix(_SLOW_VISIT_SUFFIX)
+    path = get_companion_path(budget_path, _SLOW_VISIT_SUFFIX)
     # The file is only a diagnosis, so a full disk must not fail the visit here.
     with contextlib.suppress(OSError):
         if contribution.is_limited_by_speed:
@@ -140,6 +141,6 @@ def store_slow_contribution(budget_path: Path, contribution: Contribution) -> No
 
 def load_slow_contribution(budget_path: Path) -> Contribution | None:
     with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-        text = budget_path.with_suffix(_SLOW_VISIT_SUFFIX).read_bytes()
+        text = get_companion_path(budget_path, _SLOW_VISIT_SUFFIX).read_bytes()
         return msgspec.json.decode(text, type=Contribution)
     return None

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from parallax_walk.errors import WorkerError
+from parallax_walk.storage.companion_files import get_companion_path
 
 ATTEMPTS_SUFFIX = ".attempts.json"
 # After this many charged visits without a commit, the next one waits for the first delay. Each
@@ -39,7 +40,7 @@ def record_attempt(budget_path: Path, data_position: int) -> Iterator[bool]:
     Yields True if the previous visit gave no update, in this process or an earlier one. The block
     must then charge only once it has its update.
     """
-    path, attempts = budget_path.with_suffix(ATTEMPTS_SUFFIX), _Attempts()
+    path, attempts = get_companion_path(budget_path, ATTEMPTS_SUFFIX), _Attempts()
     with contextlib.suppress(OSError, msgspec.DecodeError):
         attempts = msgspec.json.decode(path.read_bytes(), type=_Attempts)
     if attempts.data_position != data_position:

@@ -16,6 +16,7 @@ from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import compute_hash
 from parallax_walk.protocol.reservations import Cohort, UnknownCause
 from parallax_walk.protocol.versions import Measurement
+from parallax_walk.storage.companion_files import get_companion_path
 from parallax_walk.storage.continuity import KERNEL_BOOT_ID_PATH, get_runtime_directory
 from parallax_walk.storage.files import write_file
 from parallax_walk.storage.mounts import get_mount_identity
@@ -89,7 +90,7 @@ class PrivacyBudget:
         self.path = path
         self.copy_paths = copy_paths
         self.files = HistoryFiles(path, copy_paths)
-        self._marker_path = path.with_suffix(".declaration")
+        self._marker_path = get_companion_path(path, ".declaration")
 
     def get_spent_cost(self, split: Split, settings: PrivacySettings) -> float:
         """Return the total cost of `split`, in the unit of `RenyiFilter.limit`."""

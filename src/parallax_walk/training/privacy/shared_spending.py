@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.notes.corpus import SPLITS, Split
+from parallax_walk.storage.companion_files import get_companion_path, has_colliding_name
 from parallax_walk.storage.continuity import KERNEL_BOOT_ID_PATH
 from parallax_walk.storage.spending_file import SpendingEntry, SpendingFile
 from parallax_walk.training.privacy.accountant import RenyiFilter, create_filter
@@ -81,7 +82,7 @@ class SharedSpending:
         self._enrolment_id = enrolment_id
         self._file = None
         if notes_directory and enrolment_id:
-            copy_path = budget_path.with_suffix(_COPY_SUFFIX)
+            copy_path = get_companion_path(budget_path, _COPY_SUFFIX)
             self._file = SpendingFile(Path(notes_directory), enrolment_id, copy_path)
         self.paths = [self._file.path] if self._file else []
 
@@ -197,6 +198,9 @@ class SharedSpending:
         key = self._file.read_previous_enrolment() or ""
         previous = self._select_others(entries).get(key)
         if previous is None or previous.has_successor:
+            return
+        # The copy is then that of another budget file, whose costs this one does not include.
+        if has_colliding_name(Path(self._budget_file), Path(previous.budget_file)):
             return
         # The earlier entry keeps only what the budget file has lost since.
         costs: dict[str, dict[int, float]] = {

@@ -16,6 +16,7 @@ from parallax_walk.errors import PrivacyBudgetError, WorkerError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import Visit
+from parallax_walk.storage.companion_files import get_companion_path
 from parallax_walk.training import momentum
 from parallax_walk.training.checkpoint_file import CheckpointFile
 from parallax_walk.training.padding import DEADLINE_GRACE_S, PassTimer
@@ -85,7 +86,7 @@ class PrivateTrainer:
         self._model = model
         self._notes = notes
         self._budget = budget
-        surveys = LengthSurveys(self._charge_survey, budget.path.with_suffix(SURVEY_SUFFIX))
+        surveys = LengthSurveys(self._charge_survey, get_companion_path(budget.path, SURVEY_SUFFIX))
         self._surveys = surveys
         self._steps = PrivateSteps(model, notes, surveys, hides_timing=hides_timing)
         self._settings = TrainingSettings()
@@ -272,7 +273,8 @@ class PrivateTrainer:
         parameter_count = self._count_parameters()
         block_count = step_size.select_step_size(settings, parameter_count, math.inf).block_count
         self._steps.timed_block_indices = step_size.draw_block_indices(parameter_count, block_count)
-        path, measure = self._budget.path.with_suffix(_SPEED_SUFFIX), self._steps.measure_token_s
+        path = get_companion_path(self._budget.path, _SPEED_SUFFIX)
+        measure = self._steps.measure_token_s
         token_s = get_token_s(
             path, settings.sequence_length, token_count, measure, settings.privacy.run_id
         )
