@@ -157,3 +157,18 @@ def test_spending_that_was_unknown_under_0_5_0_stays_unknown(tmp_path, name, exp
     check_costs()
     result = read_spending(budget, tmp_path / f"{name}.spending")
     assert result.needs_declaration and result.forecast is None and expected in result.status.error
+
+
+@pytest.mark.parametrize("name", ["first_run", "second_run"])
+def test_costs_and_run_share_of_0_6_0_are_kept(tmp_path, name):
+    with tarfile.open(Path(__file__).with_name("budgets_0_6_0.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    budget = PrivacyBudget(tmp_path / f"{name}.sqlite", [tmp_path / f"{name}.copy"])
+    expected = json.loads((tmp_path / "expected.json").read_text())[name]
+    run_id, share = expected["runs"][-1]
+    privacy = PrivacySettings(run_id=run_id, budget_share=share)
+    # The second call reads the start that the first has converted.
+    for _ in range(2):
+        assert budget.get_run_budget("training", privacy) == pytest.approx(expected["range"])
+    for epsilon, costs in expected["costs"].items():
+        check_spent_costs(budget, PrivacySettings(epsilon=float(epsilon)), costs)

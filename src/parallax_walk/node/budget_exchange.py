@@ -30,6 +30,7 @@ from parallax_walk.training.privacy.history import (
     ReservationUse,
     convert_to_bounds,
 )
+from parallax_walk.training.privacy.run_budget import record_new_consortium
 
 
 class ExchangeRequest(NamedTuple):
@@ -115,7 +116,7 @@ class BudgetExchange:
         self._result = ExchangeResult(
             status,
             forecast_spending(history, request.settings) if is_verified else None,
-            history.data_position,
+            history.charged_position,
             history.guarantee,
             has_restored_costs,
             history.is_incomplete
@@ -227,6 +228,8 @@ def _verify_history(history: History, reading: Reading, request: ExchangeRequest
             history.unverified_run = history.run_id, cause
             return
     history.verified_run_id = history.run_id
+    if history.step_offsets and request.genesis_hash not in history.step_offsets:
+        record_new_consortium(history, request.settings)
     history.step_offsets[request.genesis_hash] = max(step_offset, reading.step_offset)
     if history.reservation_use.run_id != history.run_id:
         counted_run_id = reading.reservation.run_id if reading.reservation else -1

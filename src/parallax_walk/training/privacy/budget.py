@@ -39,7 +39,11 @@ from parallax_walk.training.privacy.history import (
 )
 from parallax_walk.training.privacy.history_files import HistoryFiles, read_copy
 from parallax_walk.training.privacy.plan import compute_step_allowance, create_budget_error
-from parallax_walk.training.privacy.run_budget import RunBudget, record_run_start
+from parallax_walk.training.privacy.run_budget import (
+    RunBudget,
+    compute_run_budget,
+    record_run_start,
+)
 from parallax_walk.training.privacy.shared_spending import SharedSpending
 
 STATE_COPY_NAME = "privacy-budget-copy"
@@ -109,9 +113,7 @@ class PrivacyBudget:
     ) -> RunBudget:
         accountant = create_filter(settings.epsilon, settings.delta)
         others = self.shared.read_others(history, accountant)
-        share = others.add_history(history, split, accountant) / accountant.limit
-        visit_count = history.committed_visit_count + others.visit_count
-        return record_run_start(history, settings, split, share, visit_count)
+        return record_run_start(history, settings, split, others)
 
     def select_cohort(self, notes: NoteDataset, settings: PrivacySettings) -> None:
         """Restrict `notes` to the units that may be sampled. Call it within their snapshot."""
@@ -144,9 +146,7 @@ class PrivacyBudget:
                 except PrivacyBudgetError:
                     share = 1.0
                 view = self.cohorts.read_view(cohort := history.cohort)
-                # The copy keeps this from storing the start of a run that has not begun.
-                copy = replace(history, run_starts=dict(history.run_starts))
-                run = record_run_start(copy, settings, "training", share, visit_count)
+                run = compute_run_budget(history, settings, "training", others)
                 middle = (run.start_share + run.end_share) / 2
                 history.merge_cohort(advance_cohort(cohort, view, share, any(costs), middle))
             if history.cohort == cohort:
@@ -266,7 +266,7 @@ class PrivacyBudget:
     def verify_history(self, data_position: int) -> int:
         """Return the number of committed private visits, given the token's `data_position`."""
         with self.files.edit_history() as history:
-            history.token_position = max(history.token_position, data_position)
+            history.record_token_position(data_position)
         return history.committed_visit_count
 
     def declare_spending(
@@ -343,9 +343,7 @@ class PrivacyBudget:
                 raise PrivacyBudgetError(others.error)
             if cohort != history.cohort and not self._is_part_of(cohort, history.cohort):
                 raise WorkerError("the cohort of patients has changed since it was sampled")
-            share = others.add_history(history, split, accountant) / accountant.limit
-            visit_count = history.committed_visit_count + others.visit_count
-            run = record_run_start(history, settings, split, share, visit_count)
+            run = record_run_start(history, settings, split, others)
             history.charges[key] = history.charges.get(key, 0) + 1
             if not (spent := others.add_history(history, split, accountant)) <= accountant.limit:
                 raise create_budget_error(accountant)

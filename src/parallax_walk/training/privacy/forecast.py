@@ -12,8 +12,9 @@ from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.protocol.reservations import Reservation, compute_bound
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.history import History, compute_release_cost
+from parallax_walk.training.privacy.other_spending import NO_OTHER_SPENDING
 from parallax_walk.training.privacy.plan import compute_run_allowance
-from parallax_walk.training.privacy.run_budget import record_run_start
+from parallax_walk.training.privacy.run_budget import compute_run_budget
 
 # A site whose turns are seconds apart reserves this share of its budget, or one visit if more.
 MAX_UNUSED_SHARE = 0.01
@@ -73,9 +74,7 @@ def _estimate_visit_share(history: History, settings: PrivacySettings) -> float:
     if not settings.enabled or history.forfeited_share >= max_forfeited_share:
         return 0.0
     try:
-        # The copy keeps the forecast from storing a start that lacks the other enrolments.
-        copy, share = replace(history, run_starts=dict(history.run_starts)), cost / accountant.limit
-        run = record_run_start(copy, settings, "training", share, history.visit_count)
+        run = compute_run_budget(history, settings, "training", NO_OTHER_SPENDING)
         allowance = compute_run_allowance(settings, run, cost, 1, history.visit_count)
     except PrivacyBudgetError:
         return 0.0

@@ -37,6 +37,7 @@ _COHORT_FIELDS = (
     "forfeited_share",
     "example_share",
     "run_starts",
+    "own_run_starts",
 )
 
 
@@ -107,6 +108,14 @@ class ExampleShare(NamedTuple):
     estimate: Estimate = Estimate(0.0, 0.0)
 
 
+class OwnRunStart(NamedTuple):
+    """What a budget file had in one split when a `PrivacySettings.run_id` began."""
+
+    visit_count: int
+    # By order, because a share would hold for one limit only.
+    costs: tuple[tuple[int, float], ...]
+
+
 class History(msgspec.Struct):
     """Within a cohort, every value only grows, so the greatest one in any copy is the newest.
 
@@ -144,8 +153,13 @@ class History(msgspec.Struct):
     # The other enrolments that have used the same notes, sorted.
     other_enrolment_ids: tuple[str, ...] = ()
     cohort: Cohort = Cohort()
-    # The spent share and the visits at the start of each `PrivacySettings.run_id` but the first.
+    # The spent share and the visits of all enrolments at the start of each
+    # `PrivacySettings.run_id` but the first. Release 0.6.0 has only this, and drops what follows.
     run_starts: dict[tuple[int, Split], tuple[float, int]] = {}
+    # The first run has one only if the files have served an earlier consortium.
+    own_run_starts: dict[tuple[int, Split], OwnRunStart] = {}
+    # Added to the positions in the token, which counts from 0 in each consortium.
+    position_offset: int = 0
 
     @property
     def committed_visit_count(self) -> int:
@@ -182,7 +196,16 @@ class History(msgspec.Struct):
             or any(key.run_id <= 1 for key in self.bounds)
         )
 
+    @property
+    def charged_position(self) -> int:
+        """The position in the current consortium's token after the last charged step."""
+        return max(0, self.data_position - self.position_offset)
+
+    def record_token_position(self, position: int) -> None:
+        self.token_position = max(self.token_position, self.position_offset + position)
+
     def record_step(self, end_position: int) -> None:
+        end_position += self.position_offset
         self.visit_count += self.data_position <= self.token_position < end_position
         # A site with a restored state directory can start a visit at an old position.
         self.data_position = max(self.data_position, self.token_position, end_position)

@@ -8,7 +8,9 @@ from typing import NamedTuple
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.notes.corpus import Split
-from parallax_walk.training.privacy.history import History
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.history import History, OwnRunStart, convert_to_bounds
+from parallax_walk.training.privacy.other_spending import OtherSpending
 
 
 class RunBudget(NamedTuple):
@@ -29,14 +31,58 @@ class RunBudget(NamedTuple):
 WHOLE_BUDGET = RunBudget()
 
 
-def record_run_start(
-    history: History, settings: PrivacySettings, split: Split, share: float, visit_count: int
+def compute_run_budget(
+    history: History, settings: PrivacySettings, split: Split, others: OtherSpending
 ) -> RunBudget:
-    """Return the run's budget. If `history` has no start of it, that is the spent `share`."""
-    start = (0.0, 0)
-    if settings.run_id:
-        start = history.run_starts.setdefault((settings.run_id, split), (share, visit_count))
-    # A higher epsilon lowers the spent share.
-    start_share = min(start[0], share, 1.0)
-    end_share = 1 - (1 - settings.budget_share) * (1 - min(start[0], 1.0))
-    return RunBudget(start_share, end_share, start[1])
+    """Return the share of what neither earlier runs nor the other enrolments have spent.
+
+    A later run without a start in `history` starts now.
+    """
+    if not settings.run_id and settings.budget_share == 1:
+        return WHOLE_BUDGET
+    accountant, key = create_filter(settings.epsilon, settings.delta), (settings.run_id, split)
+
+    def compute_share(item: History) -> float:
+        return min(1.0, others.add_history(item, split, accountant) / accountant.limit)
+
+    share = start_share = compute_share(history)
+    visit_count = history.committed_visit_count + others.visit_count
+    if start := history.own_run_starts.get(key):
+        bounds = convert_to_bounds({split: dict(start.costs)}, 0)
+        start_share = compute_share(History(bounds=bounds))
+        visit_count = start.visit_count + others.visit_count
+    elif not settings.run_id:
+        start_share, visit_count = compute_share(History()), others.visit_count
+    elif key in history.run_starts:
+        start_share, visit_count = history.run_starts[key]
+    start_share = min(start_share, share)
+    return RunBudget(start_share, 1 - (1 - settings.budget_share) * (1 - start_share), visit_count)
+
+
+def record_run_start(
+    history: History, settings: PrivacySettings, split: Split, others: OtherSpending
+) -> RunBudget:
+    """Return `compute_run_budget`, and store the start of a later run."""
+    run, key = compute_run_budget(history, settings, split, others), (settings.run_id, split)
+    if settings.run_id and key not in history.own_run_starts:
+        accountant = create_filter(settings.epsilon, settings.delta)
+        # After release 0.6.0 has stored the start, only a part of the own cost precedes it.
+        own_cost = history.compute_cost(split, accountant)
+        start_cost = run.start_share * accountant.limit - others.costs[split]
+        scale = min(1.0, max(0.0, start_cost) / own_cost) if own_cost else 1.0
+        curve = history.compute_totals(accountant.order)[split]
+        history.own_run_starts[key] = OwnRunStart(
+            max(0, run.start_visit_count - others.visit_count),
+            tuple((order, scale * cost) for order, cost in curve.items()),
+        )
+        history.run_starts.setdefault(key, (run.start_share, run.start_visit_count))
+    return run
+
+
+def record_new_consortium(history: History, settings: PrivacySettings) -> None:
+    """Start the token's positions and the first run at what earlier consortia have left."""
+    history.position_offset = max(history.data_position, history.token_position)
+    history.record_token_position(0)
+    totals = history.compute_totals(create_filter(settings.epsilon, settings.delta).order)
+    for split, curve in totals.items():
+        history.own_run_starts[0, split] = OwnRunStart(history.visit_count, tuple(curve.items()))

@@ -8,7 +8,6 @@ import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -19,6 +18,7 @@ from parallax_walk.storage.continuity import KERNEL_BOOT_ID_PATH
 from parallax_walk.storage.spending_file import SpendingEntry, SpendingFile
 from parallax_walk.training.privacy.accountant import RenyiFilter, create_filter
 from parallax_walk.training.privacy.history import UNBOUNDED_COST, History
+from parallax_walk.training.privacy.other_spending import NO_OTHER_SPENDING, OtherSpending
 
 _COPY_SUFFIX = ".notes.json"
 # At the default delta, every epsilon from 2 up selects an order of at most this.
@@ -40,32 +40,6 @@ _NO_COSTS: dict[str, dict[int, float]] = {split: {2: 0.0} for split in SPLITS}
 _LOST_ENTRY = SpendingEntry(0, "lost in a restore", _NO_COSTS)
 
 Entries = dict[str, SpendingEntry]
-
-
-class OtherSpending(NamedTuple):
-    """What the other enrolments have spent, in the unit of `RenyiFilter.limit`."""
-
-    costs: dict[Split, float]
-    # Their budget files.
-    budget_files: tuple[str, ...] = ()
-    # Why `costs` may be too low. Nothing may be released then.
-    error: str | None = None
-    visit_count: int = 0
-
-    def select_filter(
-        self, history: History, split: Split, accountant: RenyiFilter
-    ) -> tuple[RenyiFilter, float]:
-        """Return `history.select_filter`, with this spending added."""
-        selected, cost = history.select_filter(split, accountant)
-        return selected, cost + self.costs[split]
-
-    def add_history(self, history: History, split: Split, accountant: RenyiFilter) -> float:
-        """Return `history.compute_cost`, including this spending."""
-        selected, cost = self.select_filter(history, split, accountant)
-        return cost * (accountant.limit / selected.limit)
-
-
-NO_OTHER_SPENDING = OtherSpending(dict.fromkeys(SPLITS, 0.0))
 
 
 class SharedSpending:
