@@ -14,6 +14,7 @@ from parallax_walk.training.privacy.pacing import (
     count_full_speed_visits,
 )
 from tests.simulator.scripted import ScriptedSimulation
+from tests.simulator.test_runs import RunSimulation
 
 SITE_COUNT, FULL_SPEED_STEPS = 5, 60
 
@@ -130,3 +131,24 @@ def test_site_with_several_steps_per_visit_does_not_count_as_ahead():
     assert simulation.loop.run_until(lambda: min(map(count_visits, (0, 1))) >= 8, 60)
     del trainers[2].is_ready
     assert simulation.loop.run_until(lambda: count_visits(2) >= 8, 60)
+
+
+@pytest.mark.parametrize("closes_before_run", [False, True])
+def test_open_sites_do_not_run_ahead_in_a_later_run(closes_before_run):
+    privacy, walk = PrivacySettings(paced_days=30), WalkSettings(start_site_count=2)
+    simulation = RunSimulation(5, privacy=privacy, walk=walk)
+    simulation.wait_for_saves(150, timeout_s=120)
+
+    def close_sites():
+        for site in simulation.sites[2:]:
+            simulation.hosts[site].trainer.is_ready = lambda: False
+
+    if closes_before_run:
+        close_sites()
+    simulation.authority.start_run(8)
+    simulation.wait_for_run(700)
+    simulation.wait_for_saves(5)
+    close_sites()
+    simulation.loop.run_for(40)
+    assert simulation.head.update_count <= 20
+    assert "at most half of the sites are ready" in simulation.get_status(3).pacing_notice

@@ -3,6 +3,7 @@
 from functools import lru_cache
 
 import numpy as np
+import numpy.typing as npt
 
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.context import Context
@@ -30,9 +31,10 @@ def get_pace(context: Context, entry: Entry) -> Pace:
 
 
 def count_visit(context: Context, walk: WalkState, update_count: int, step_count: int) -> WalkState:
-    """The data positions count the visits until one has several steps."""
+    """The data positions count the visits until one has several steps, or another run starts."""
     privacy = context.manifest.training.privacy
-    is_needed = privacy.enabled and privacy.paced_days is not None and step_count > 1
+    is_paced = privacy.enabled and privacy.paced_days is not None
+    is_needed = is_paced and (step_count > 1 or privacy.run_id)
     return add_visit(walk, context.site, update_count) if is_needed or walk.visit_counts else walk
 
 
@@ -90,8 +92,13 @@ def _plan_pace(
 ) -> Pace:
     sites = sorted(members | ready_sites)
     walk = decode_walk_state(entry.walk_state)
-    positions = np.frombuffer(walk.visit_counts or walk.data_positions, "<u8")
-    positions = np.pad(positions, (0, max(0, sites[-1] + 1 - len(positions))))
+
+    def select_counts(data: bytes) -> npt.NDArray[np.float64]:
+        counts = np.frombuffer(data, "<u8")
+        return np.pad(counts, (0, max(0, sites[-1] + 1 - len(counts))))[sites].astype(float)
+
+    positions = select_counts(walk.data_positions)
+    counts = select_counts(walk.visit_counts) if walk.visit_counts else positions
     is_ready, record = [site in ready_sites for site in sites], entry.record
-    pace = plan_pace(privacy, record.update_count, positions[sites].astype(float), is_ready)
+    pace = plan_pace(privacy, record.update_count, counts, is_ready, positions > 0)
     return pace._replace(visit_s=record.typical_visit_ms / 1000)

@@ -142,14 +142,15 @@ def add_steps(state: WalkState, site: int, step_count: int) -> WalkState:
 
 
 def add_visit(state: WalkState, site: int, update_count: int) -> WalkState:
-    """Count a visit, before its steps. The first call divides `update_count` by the positions."""
-    counts = state.visit_counts
-    if not counts:
-        positions = np.frombuffer(state.data_positions, "<u8")
-        counts = (
-            np.rint(positions * (update_count / max(1, positions.sum()))).astype("<u8").tobytes()
-        )
-    return replace(state, visit_counts=_add_count(counts, site, 1))
+    """Count a visit, before its steps.
+
+    The earlier counts, or else the positions, are scaled to the current run's `update_count`.
+    """
+    counts = np.frombuffer(state.visit_counts or state.data_positions, "<u8")
+    if (total := int(counts.sum())) != update_count:
+        # Rounding the running totals keeps the sum exact.
+        counts = np.diff(np.rint(counts.cumsum() * (update_count / max(1, total))), prepend=0)
+    return replace(state, visit_counts=_add_count(counts.astype("<u8").tobytes(), site, 1))
 
 
 def _add_count(counts: bytes, site: int, increment: int) -> bytes:

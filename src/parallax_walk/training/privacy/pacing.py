@@ -72,15 +72,18 @@ def plan_pace(
     update_count: int,
     data_positions: npt.NDArray[np.float64],
     is_ready: Sequence[bool],
+    has_trained: npt.NDArray[np.bool_] | None = None,
 ) -> Pace:
     """`data_positions` and `is_ready` have one value per member, and some member is ready.
 
-    The positions count visits, or steps if every visit has had equally many.
+    The positions count the current run's visits, or steps if every visit has had equally many.
+    `has_trained` also covers earlier runs.
     """
     visit_counts = data_positions * (update_count / max(1.0, data_positions.sum()))
+    has_trained = visit_counts > 0 if has_trained is None else has_trained
     ready_counts = visit_counts[np.asarray(is_ready)]
     # A member that has never trained, and is not ready to, may be a relay.
-    trainer_count = int(np.count_nonzero((visit_counts > 0) | is_ready))
+    trainer_count = int(np.count_nonzero(has_trained | is_ready))
 
     def count_updates_until(visit_count: float) -> int:
         return round(visit_count * len(ready_counts) - ready_counts.sum())
@@ -101,7 +104,7 @@ def plan_pace(
         free_count = max(privacy.full_speed_steps - update_count, count_updates_until(half_count))
         paces.append(create_pace(PaceCause.BUDGET, free_count, start_count))
     # A site that has finished its planned visits will not catch up.
-    is_unfinished = (visit_counts > 0) & (visit_counts < privacy.planned_visit_count)
+    is_unfinished = has_trained & (visit_counts < privacy.planned_visit_count)
     active_counts = np.sort(visit_counts[is_unfinished | is_ready])
     if 2 * len(ready_counts) <= len(active_counts):
         median_count = active_counts[(len(active_counts) - 1) // 2]
