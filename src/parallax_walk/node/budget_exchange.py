@@ -8,6 +8,7 @@ from parallax_walk.errors import ParallaxError, StorageError
 from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.reservations import (
+    SYNTHETIC_COHORT,
     UNKNOWN_IMPORT_ID,
     FileEvidence,
     Guarantee,
@@ -97,6 +98,7 @@ class BudgetExchange:
         try:
             with files.edit_history(tests_writing) as history:
                 lacked_costs = self._update_history(history, request)
+                self._budget.mark_synthetic_costs(history)
                 is_in_force = request.settings.enabled and request.is_accepted
                 if is_in_force and request.reading and not request.is_closed:
                     # The trainer reports notes that cannot be read.
@@ -124,7 +126,7 @@ class BudgetExchange:
             or history.declaration.state is DeclarationState.REJECTED,
             write_error,
             request.genesis_hash in history.step_offsets
-            and bool(history.charges or history.bounds or history.cohort.number),
+            and bool(history.has_costs or history.cohort.number),
         )
         return self._result
 
@@ -185,7 +187,10 @@ class BudgetExchange:
         if run_id >= history.run_id:
             history.start_run(self._start_unix_time, run_id)
         is_closed = use.is_closed and run_id == use.run_id
-        is_retired = not history.merge_cohort(reservation.cohort)
+        if reservation.cohort == SYNTHETIC_COHORT and self._budget.cohorts is not None:
+            return
+        has_costs = any(any(curve.values()) for curve in reservation.costs.values())
+        is_retired = not history.merge_cohort(reservation.cohort, has_costs)
         if is_retired or (reservation.serial and (is_closed or run_id == use.counted_run_id)):
             return
         accountant = create_filter(settings.epsilon, settings.delta)

@@ -94,6 +94,11 @@ class Cohort(NamedTuple):
         return later
 
 
+# Marks costs that only generated notes have caused. Any cohort of patients replaces it in a merge.
+# Its end is not UNKNOWN_IMPORT_ID, so release 0.6.0 also changes it before it samples patients.
+SYNTHETIC_COHORT = Cohort(changed_us=1, end_import_id=1)
+
+
 class Reservation(msgspec.Struct, frozen=True, array_like=True):
     """An upper bound of the cost of a site's runs up to `run_id`. Each process starts a run."""
 

@@ -14,7 +14,7 @@ from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudge
 from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import compute_hash
-from parallax_walk.protocol.reservations import Cohort, UnknownCause
+from parallax_walk.protocol.reservations import SYNTHETIC_COHORT, Cohort, UnknownCause
 from parallax_walk.protocol.versions import Measurement
 from parallax_walk.storage.companion_files import get_companion_path
 from parallax_walk.storage.continuity import KERNEL_BOOT_ID_PATH, get_runtime_directory
@@ -86,14 +86,16 @@ class PrivacyBudget:
         copy_paths: Sequence[Path] = (),
         shared: SharedSpending | None = None,
         cohorts: CohortReader | None = None,
+        is_synthetic: bool = False,
     ) -> None:
+        self._is_synthetic = is_synthetic
         self.cohorts = cohorts
         # The cohort that this object's charges have sampled.
         self._selected_cohort: Cohort | None = None
         self.shared = shared or SharedSpending(path)
         self.path = path
         self.copy_paths = copy_paths
-        self.files = HistoryFiles(path, copy_paths)
+        self.files = HistoryFiles(path, copy_paths, has_patients=cohorts is not None)
         self._marker_path = get_companion_path(path, ".declaration")
 
     def get_spent_cost(self, split: Split, settings: PrivacySettings) -> float:
@@ -152,6 +154,11 @@ class PrivacyBudget:
             if history.cohort == cohort:
                 return view
 
+    def mark_synthetic_costs(self, history: History) -> None:
+        """Keep the costs of generated notes from counting for patients who follow them."""
+        if self._is_synthetic and history.is_verified and not history.has_costs:
+            history.merge_cohort(SYNTHETIC_COHORT)
+
     def confirm_patients(self, settings: PrivacySettings) -> None:
         """Record that the notes directory has every patient whom the site has ever stored."""
         if self.cohorts is None:
@@ -172,7 +179,7 @@ class PrivacyBudget:
 
         `witnessed_ids` are the other enrolments that a witnessed reservation names.
         """
-        if settings.enabled or history.charges or history.bounds:
+        if settings.enabled or history.has_costs:
             accountant = create_filter(settings.epsilon, settings.delta)
             is_known = self._describe_unknown_spending(history) is None
             self.shared.publish_costs(history, accountant, is_known, witnessed_ids)
@@ -421,4 +428,5 @@ def open_budget(config: NotesConfig) -> PrivacyBudget:
     path = Path(config.privacy_budget_file)
     shared = SharedSpending(path, config.directory, config.enrolment_id)
     cohorts = CohortReader(Path(config.directory)) if config.directory else None
-    return PrivacyBudget(path, copy_paths, shared, cohorts)
+    is_synthetic = config.synthetic is not None and cohorts is None
+    return PrivacyBudget(path, copy_paths, shared, cohorts, is_synthetic)

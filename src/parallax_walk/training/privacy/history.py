@@ -11,6 +11,7 @@ import msgspec
 from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.protocol.reservations import (
     MAX_ORDER,
+    SYNTHETIC_COHORT,
     Cohort,
     CostCurve,
     Costs,
@@ -167,6 +168,10 @@ class History(msgspec.Struct):
         return max(0, self.visit_count - (self.data_position > self.token_position))
 
     @property
+    def has_costs(self) -> bool:
+        return bool(self.charges or self.bounds)
+
+    @property
     def has_pending_declaration(self) -> bool:
         return self.declaration.state < DeclarationState.REJECTED
 
@@ -269,16 +274,27 @@ class History(msgspec.Struct):
         selected, cost = self.select_filter(split, accountant)
         return cost * (accountant.limit / selected.limit)
 
-    def merge_cohort(self, cohort: Cohort) -> bool:
+    def merge_cohort(self, cohort: Cohort, has_costs: bool = False) -> bool:
         """Return whether the costs of `cohort` count. Those of a retired one are dropped."""
         if cohort.number > self.cohort.number:
-            for name in _COHORT_FIELDS:
-                setattr(self, name, getattr(History(), name))
+            self._clear_costs()
+        # Releases before 0.6.0 stored no cohort with the costs of patients.
+        may_have_patients = (has_costs and cohort == Cohort()) or (
+            self.has_costs and self.cohort == Cohort()
+        )
         self.cohort = self.cohort.merge_copy(cohort)
+        if may_have_patients and self.cohort == SYNTHETIC_COHORT:
+            self.cohort = Cohort(changed_us=SYNTHETIC_COHORT.changed_us + 1)
         return cohort.number == self.cohort.number
 
+    def drop_synthetic_costs(self) -> None:
+        """A declaration is about patients, and has only the bounds that the costs do not reach."""
+        if self.cohort == SYNTHETIC_COHORT and not self.declaration.has_spending:
+            self.cohort = Cohort()
+            self._clear_costs()
+
     def merge_copy(self, other: "History") -> None:
-        omitted_names = () if self.merge_cohort(other.cohort) else _COHORT_FIELDS
+        omitted_names = () if self.merge_cohort(other.cohort, other.has_costs) else _COHORT_FIELDS
         for name, value in msgspec.structs.asdict(other).items():
             own = getattr(self, name)
             if name in omitted_names:
@@ -291,6 +307,10 @@ class History(msgspec.Struct):
                 self.add_enrolments(value)
             else:
                 setattr(self, name, max(own, value))
+
+    def _clear_costs(self) -> None:
+        for name in _COHORT_FIELDS:
+            setattr(self, name, getattr(History(), name))
 
     def _list_curves(self, split: Split) -> dict[int, CostCurve]:
         pending = dict(self.declaration.bounds) if self.has_pending_declaration else {}

@@ -39,10 +39,12 @@ _DECODE_ERRORS = (CorruptDataError, msgspec.MsgspecError, LookupError, TypeError
 class HistoryFiles:
     """Several threads and processes may use the files at once. SQLite's lock covers the copies.
 
-    A corrupt budget file is an error, and a corrupt copy counts as missing.
+    A corrupt budget file is an error, and a corrupt copy counts as missing. With `has_patients`,
+    the costs in a file that has only those of synthetic notes are ignored.
     """
 
-    def __init__(self, path: Path, copy_paths: Sequence[Path]) -> None:
+    def __init__(self, path: Path, copy_paths: Sequence[Path], has_patients: bool = False) -> None:
+        self._has_patients = has_patients
         self._path = path
         self._copy_paths = copy_paths
 
@@ -58,7 +60,7 @@ class HistoryFiles:
                 if self._path.exists():
                     with contextlib.closing(self._connect(timeout_s=0)) as database:
                         database.execute("BEGIN")
-                        history = _read_database(database)
+                        history = self._select_costs(_read_database(database))
             except sqlite3.OperationalError as error:
                 # A writer stores the copies before it locks readers out.
                 is_busy = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY
@@ -82,7 +84,8 @@ class HistoryFiles:
                 database.execute("PRAGMA synchronous = EXTRA")
                 with database:
                     database.execute("BEGIN IMMEDIATE")
-                    stored, copies = _read_database(database), self._read_copies()
+                    stored = self._select_costs(_read_database(database))
+                    copies = self._read_copies()
                     history = History()
                     for copy in (stored, *copies.values()):
                         history.merge_copy(copy)
@@ -102,8 +105,13 @@ class HistoryFiles:
         copies = {}
         for path in self._copy_paths:
             with self._translate_errors(path):
-                copies[path] = read_copy(path)
+                copies[path] = self._select_costs(read_copy(path))
         return copies
+
+    def _select_costs(self, history: History) -> History:
+        if self._has_patients:
+            history.drop_synthetic_costs()
+        return history
 
     def _write_copy(self, path: Path, data: bytes) -> None:
         with self._translate_errors(path):
