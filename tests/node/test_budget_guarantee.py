@@ -1,5 +1,6 @@
 """The guarantee in the budget files binds a site before it uses a note in any consortium."""
 
+import time
 from unittest.mock import Mock
 
 import pytest
@@ -47,8 +48,9 @@ class EnrolledSite:
             self.budget, host.engine, lambda *job: self.jobs.append(job), consent=self.consent
         )
         self.client, scheduler = Mock(error=None), Mock(call_later=lambda _, call: call())
+        self.has_early_visit, monitor = False, Mock(has_early_visit=lambda: self.has_early_visit)
         self.trainer = WorkerTrainer(
-            self.client, scheduler, self.consent, self.manifest, backup, Mock()
+            self.client, scheduler, self.consent, self.manifest, backup, monitor
         )
 
     def run_jobs(self):
@@ -124,3 +126,13 @@ def test_doctor_reports_the_guarantee_of_the_budget_file(tmp_path):
     assert "allows training" in doctor._check_consent(config, manifest)
     store_guarantee(open_budget(config.notes), Guarantee(True, 8.0, 1e-7))
     assert "turns privacy off" in doctor._check_consent(config, manifest).detail
+
+
+def test_site_stays_ready_after_its_hours_only_for_an_early_visit(tmp_path):
+    start, end = (time.strftime("%H:%M", time.gmtime(time.time() + s)) for s in (7200, 10800))
+    hours = (f"{start}-{end}",)
+    site = EnrolledSite(tmp_path, PrivacySettings(), training_hours=hours, time_zone="UTC")
+    site.run_jobs()
+    assert not site.trainer.is_ready()
+    site.has_early_visit = True
+    assert site.trainer.is_ready()

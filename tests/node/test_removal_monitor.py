@@ -1,6 +1,8 @@
 """An early result is not delivered after `parallax data remove`."""
 
 import asyncio
+import subprocess
+import sys
 import time
 
 import pytest
@@ -11,6 +13,7 @@ from parallax_walk.node.removal_monitor import POLL_INTERVAL_S, RemovalMonitor
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.waiting import wait_until
 from tests.admin.consortia import run_command
+from tests.notes.note_files import encode_rows
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -28,13 +31,44 @@ def test_removal_is_noticed_and_reading_is_not(tmp_path):
     assert not monitor.has_removal
     run_command("data", "remove", directory, "--patients-file", tmp_path / "ids.txt")
     asyncio.run(wait_until(lambda: monitor.has_removal, 30))
-    # An import without a retraction must have the same effect as one with it.
+    # A removal that matches no stored note must have the same effect.
     monitor.start_monitoring(60)
     time.sleep(5 * POLL_INTERVAL_S)
-    run_command("data", "prepare", tmp_path / "a.csv", "--output", directory)
+    run_command("data", "remove", directory, "--patients-file", tmp_path / "ids.txt")
     asyncio.run(wait_until(lambda: monitor.has_removal, 30))
     monitor.start_monitoring(0)
     assert not monitor.has_removal
+
+
+def start_import(tmp_path, *rows):
+    """Run it in another process, because a process does not see its own file locks."""
+    (path := tmp_path / "export.csv").write_bytes(
+        encode_rows(("mrn", "note_id", "text", "status"), *rows)
+    )
+    arguments = ["data", "prepare", path, "--output", tmp_path / "notes", "--source", "table"]
+    arguments += ["--status-column", "status"]
+    return subprocess.Popen([sys.executable, "-m", "parallax_walk", *arguments])
+
+
+@pytest.mark.parametrize("is_private", [False, True])
+def test_import_drops_no_private_result_and_waits_for_it_after_an_erasure(tmp_path, is_private):
+    rows = [(f"p{index}", f"n{index}", f"cough {index}", "final") for index in range(3)]
+    assert start_import(tmp_path, *rows[:2]).wait(120) == 0
+    config, has_result = NotesConfig(directory=str(tmp_path / "notes")), True
+    monitor = RemovalMonitor(config, lambda: has_result)
+    monitor.start_monitoring(300, is_private)
+    assert start_import(tmp_path, rows[2]).wait(120) == 0
+    time.sleep(3 * POLL_INTERVAL_S)
+    assert not monitor.has_removal
+    retraction = start_import(tmp_path, (*rows[0][:3], "entered-in-error"))
+    if is_private:
+        asyncio.run(wait_until((tmp_path / "notes" / "last-erasure").exists, 120))
+        with pytest.raises(subprocess.TimeoutExpired):
+            retraction.wait(2)
+        has_result = False
+    assert retraction.wait(120) == 0
+    assert monitor.has_removal != is_private
+    monitor.start_monitoring(0)
 
 
 def test_early_result_is_dropped_and_trained_again():

@@ -98,9 +98,8 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
             consent,
         )
         backup.on_restore = trainer_client.clear_refusal
-        host.trainer = WorkerTrainer(
-            trainer_client, host.clock, consent, manifest, backup, RemovalMonitor(config.notes)
-        )
+        monitor = RemovalMonitor(config.notes, lambda: site.context.has_early_visit)
+        host.trainer = WorkerTrainer(trainer_client, host.clock, consent, manifest, backup, monitor)
         host.links = LinkLayer(
             config,
             manifest,

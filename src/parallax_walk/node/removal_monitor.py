@@ -1,13 +1,14 @@
-"""Notices `parallax data remove` while the result of an early visit waits for the token."""
+"""Coordinates the result of an early visit with data commands. See notes/early_results.py."""
 
 import contextlib
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import WorkerError
-from parallax_walk.notes.store.database import DATABASE_NAME
+from parallax_walk.notes.early_results import hold_visit_lock, list_signal_paths
 from parallax_walk.notes.withdrawals.site_files import find_local_lists, get_withdrawals_path
 from parallax_walk.threads import THREAD_LIMIT_MESSAGE
 
@@ -15,46 +16,62 @@ POLL_INTERVAL_S = 0.1
 
 
 class RemovalMonitor:
-    """A thread polls the withdrawal lists and the store, because the event loop touches no file."""
+    """A thread polls the commands' signals, because the event loop touches no file.
 
-    def __init__(self, config: NotesConfig) -> None:
+    That thread calls `has_early_visit`.
+    """
+
+    def __init__(
+        self, config: NotesConfig, has_early_visit: Callable[[], bool] = lambda: False
+    ) -> None:
         self._config = config
+        self.has_early_visit = has_early_visit
         self._is_stopped = threading.Event()
         self._is_changed = threading.Event()
+        # Held by the thread that has the lock file open.
+        self._file_lock = threading.Lock()
 
     @property
     def has_removal(self) -> bool:
         return self._is_changed.is_set()
 
-    def start_monitoring(self, duration_s: float) -> None:
-        """Reset `has_removal`, and set it if a file changes within `duration_s`.
+    def start_monitoring(self, duration_s: float, is_private: bool = True) -> None:
+        """Reset `has_removal`, and set it at a removal within `duration_s`.
 
+        Unless the visit `is_private`, any erasure counts as a removal.
         Raises WorkerError if no thread can start. The visit must then not run.
         """
         self._is_stopped.set()
         self._is_stopped = is_stopped = threading.Event()
         self._is_changed = is_changed = threading.Event()
+        start_time, deadline = time.time(), time.monotonic() + duration_s
 
-        def poll_lists() -> None:
-            deadline, initial_times = time.monotonic() + duration_s, self._read_write_times()
-            while not is_stopped.wait(POLL_INTERVAL_S) and time.monotonic() < deadline:
-                if self._read_write_times() != initial_times:
-                    is_changed.set()
-                    return
+        def poll_signals(directory: Path) -> None:
+            initial_times = self._read_write_times(directory, is_private)
+            with contextlib.ExitStack() as locks:
+                locks.enter_context(self._file_lock)
+                locks.enter_context(hold_visit_lock(directory, start_time))
+                while not is_stopped.wait(POLL_INTERVAL_S) and time.monotonic() < deadline:
+                    if self._read_write_times(directory, is_private) != initial_times:
+                        is_changed.set()
+                        return
+                    if not self.has_early_visit():
+                        locks.close()
 
         if self._config.directory is not None:
+            arguments = [Path(self._config.directory)]
             try:
-                threading.Thread(target=poll_lists, daemon=True).start()
+                threading.Thread(target=poll_signals, args=arguments, daemon=True).start()
             except RuntimeError:
                 raise WorkerError(THREAD_LIMIT_MESSAGE) from None
 
-    def _read_write_times(self) -> dict[Path, int]:
-        directory = Path(self._config.directory or ".")
-        # Every import writes the database, which hides whether it retracted a note.
-        paths, times = [get_withdrawals_path(self._config), directory / DATABASE_NAME], {}
+    def _read_write_times(self, directory: Path, is_private: bool) -> dict[Path, int]:
+        list_paths, times = [get_withdrawals_path(self._config)], {}
         with contextlib.suppress(OSError):
-            paths += find_local_lists(directory)
-        for path in paths:
-            with contextlib.suppress(OSError):
-                times[path] = path.stat().st_mtime_ns
+            list_paths += find_local_lists(directory)
+        for list_path in list_paths:
+            for is_removal in {True, is_private}:
+                for path in list_signal_paths(directory, list_path, is_removal):
+                    with contextlib.suppress(OSError):
+                        times[path] = path.stat().st_mtime_ns
         return times

@@ -124,9 +124,12 @@ class WorkerTrainer:
     def is_ready(self) -> bool:
         """An unusable budget file, like a spent budget, ends the readiness at the next visit.
 
-        A share that is remounted between two visits then costs the site no turn.
+        A share that is remounted between two visits then costs the site no turn. After its training
+        hours, a site stays ready for the turn of an early visit, during which it starts no other.
         """
-        if not self._client.is_ready or self.consent.get_refusal(self._manifest):
+        if not self._client.is_ready or self.consent.get_privacy_objection(self._manifest):
+            return False
+        if self.consent.get_idle_reason() and not self._removal_monitor.has_early_visit():
             return False
         is_tolerated = self._backup.storage_error is not None and not self._has_storage_failure
         return is_tolerated or self._get_budget_refusal() is None
@@ -186,7 +189,7 @@ class WorkerTrainer:
         settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
         if settings.lookahead_depth:
             try:
-                self._removal_monitor.start_monitoring(math.inf)
+                self._removal_monitor.start_monitoring(math.inf, settings.privacy.enabled)
             except WorkerError as error:
                 self._scheduler.call_later(0, partial(callback, error))
                 return

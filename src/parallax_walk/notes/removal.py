@@ -87,7 +87,8 @@ def remove_notes(
 ) -> RemovalReport:
     """Apply the site's list and the requests, and finish any earlier removal."""
     options = options or RemovalOptions()
-    with _open_removal(directory, options) as (patients, earlier_digests, report):
+    is_removal = bool(patient_ids or note_ids or readers)
+    with _open_removal(directory, options, is_removal) as (patients, earlier_digests, report):
         withdrawals, sources = patients.withdrawals, read_sources(patients.tables.writer)
         numbers = [_convert_number(earlier_digests, patient_id) for patient_id in patient_ids]
         prefix = _select_prefix(sources, options) if note_ids else ""
@@ -148,7 +149,7 @@ def link_patients(
 
 @contextlib.contextmanager
 def _open_removal(
-    directory: Path, options: RemovalOptions
+    directory: Path, options: RemovalOptions, is_removal: bool = False
 ) -> Iterator[tuple[Patients, EarlierDigests, RemovalReport]]:
     list_path = find_site(directory, options.config_file).withdrawals_path
     report = RemovalReport(str(list_path))
@@ -164,7 +165,7 @@ def _open_removal(
             # The owner's node cannot read another user's list.
             report.needs_config = not is_registered or os.geteuid() != directory.stat().st_uid
         report.is_restore_unconfirmed = restores.is_restore_unconfirmed(writer, list_path)
-        error = complete_command(writer, list_path)
+        error = complete_command(writer, list_path, is_removal)
         if has_config and error is None:
             relocation.unregister_local_lists(writer)
         report.error = "; ".join(filter(None, (report.error, error))) or None

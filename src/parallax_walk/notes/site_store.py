@@ -1,10 +1,12 @@
 """A store together with its site's list of withdrawals, for the node and for the commands."""
 
 import contextlib
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from parallax_walk.errors import ConfigurationError, StorageError
+from parallax_walk.notes.early_results import signal_nodes, wait_for_early_results
 from parallax_walk.notes.merge.evidence import add_listed_pairs
 from parallax_walk.notes.merge.patients import Patients
 from parallax_walk.notes.merge.splits import publish_notes
@@ -83,9 +85,12 @@ def open_command(
         writer.record_command()
 
 
-def complete_command(writer: StoreWriter, list_path: Path) -> str | None:
-    """Update the lists and erase deleted text. Return what is still incomplete, if anything."""
-    errors = []
+def complete_command(writer: StoreWriter, list_path: Path, is_removal: bool = False) -> str | None:
+    """Update the lists and erase deleted text. Return what is still incomplete, if anything.
+
+    `is_removal` is whether the command names something to remove, whether or not that is stored.
+    """
+    errors, commit_time = [], time.time()
     try:
         site_list.update_list(writer, list_path)
         relocation.forward_local_lists(writer)
@@ -93,8 +98,15 @@ def complete_command(writer: StoreWriter, list_path: Path) -> str | None:
     except StorageError as error:
         errors.append(f"{error}; repeat the command with --config naming the site's node.toml")
     try:
+        if is_removal:
+            signal_nodes(writer.directory, list_path, is_removal=True)
+        has_erasure = writer.read_setting("deleted_count") != writer.read_setting("erased_count")
+        if has_erasure:
+            signal_nodes(writer.directory, list_path, is_removal=False)
         writer.erase_deleted_notes()
         writer.checkpoint_database()
+        if has_erasure:
+            wait_for_early_results(writer.directory, commit_time)
     except StorageError as error:
         errors.append(str(error))
     return "; ".join(errors) or None
