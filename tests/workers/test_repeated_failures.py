@@ -33,7 +33,7 @@ def train_in_new_worker(notes, data_position=0):
     """Return the worker's reply, or None if it has run out of memory."""
     channel, buffer = Mock(), Mock(get_values=lambda _: INITIAL_WEIGHTS.values)
     channel.receive.return_value = None
-    hello = SimpleNamespace(notes=notes, worker=WorkerConfig())
+    hello = SimpleNamespace(notes=notes, worker=WorkerConfig(), settings=None)
     shared = Mock(grid_step=INITIAL_WEIGHTS.grid_step, changed_pages=None)
     with contextlib.suppress(torch.OutOfMemoryError):
         worker = TrainerWorker(channel, buffer, load_model(MODEL), hello)
