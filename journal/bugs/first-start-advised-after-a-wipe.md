@@ -21,4 +21,7 @@ And a site adopted any signed recovery, whatever that dropped.
 **The same mistake elsewhere.** With many enrolled sites that had not run yet, the status advised `recover` although the return of the one absent member was enough
 (seed 310677). It could not tell those sites from wiped ones. The same advertisement now does.
 
+**What a test of the fix found.** The alarm also refused `export --step`, which the runbook needs before it empties the site. And the fence that replaces
+an unpushed first start raised the alarm at every site. The export is now allowed, and a pending recovery raises none.
+
 **Tests.** `tests/simulator/test_first_start_advice.py`, `test_first_start_signs_nothing_if_a_site_lost_state` and `test_first_start_that_needs_only_an_absent_acceptor_asks_only_for_that`.

@@ -198,3 +198,5 @@ class NodeStatus(msgspec.Struct, frozen=True):
     base_model: str | None = None
     # Why `recover --first-start` is refused, or None if nothing shows that the walk has run.
     first_start_objection: str | None = None
+    # Whether `has_fork` is set because the site keeps saved updates that a recovery dropped.
+    has_dropped_saves: bool = False

@@ -344,6 +344,8 @@ def test_site_that_cannot_catch_up_exports_only_a_pinned_step(start_server, tmp_
     backend.status_changes[alarm] = True
     with pytest.raises(ReadRefusedError):
         client.export_version(tmp_path, 10)
+    backend.status_changes["has_dropped_saves"] = True
+    assert (client.export_version(tmp_path / "kept", 10) / "adapter_model.safetensors").exists()
 
 
 def test_forked_process_opens_its_own_connection(start_server, monkeypatch):

@@ -73,9 +73,19 @@ def test_site_keeps_the_saves_that_a_false_first_start_dropped(lookahead_depth, 
         for site in INTACT_SITES:
             status, engine = simulation.get_status(site), simulation.hosts[site].engine
             assert (status.pause_cause, status.has_fork) == (PauseCause.FORK, True)
+            assert status.has_dropped_saves
             assert status.manifest_serial == simulation.manifest.serial
             assert status.generation == 0 < status.published_step
             assert engine.weights.has_file(engine.replica.state.witnessed.published.weights_hash)
             assert simulation.machines[site].disk.read_rows(1, 1)[0].record.generation == 0
         simulation.stop_sites(INTACT_SITES)
     assert sorted(alarms) == sorted(2 * INTACT_SITES)
+    fence = replace(simulation.manifest, generation=2, serial=simulation.manifest.serial + 1)
+    simulation.sign_manifest(fence)
+    simulation.start_sites(INTACT_SITES)
+    simulation.loop.run_for(1)
+    simulation.install_newest_manifest(INTACT_SITES[0])
+    simulation.loop.run_for(5)
+    for status in map(simulation.get_status, INTACT_SITES):
+        assert (status.pause_cause, status.has_fork) == (PauseCause.NEEDS_RECOVERY, False)
+        assert status.generation == 0 < status.published_step

@@ -148,16 +148,18 @@ class ManifestKeeper:
         context, witnessed = self._context, self._replica.state.witnessed
         alarm = None
         if drops_saves_unannounced(manifest, witnessed):
-            alarm = (
-                f"this site holds saved updates up to step {witnessed.step}, which a recovery has "
-                "dropped without declaring a loss; it keeps them, and takes no part in the walk; "
-                'see "A recovery dropped saved updates" in docs/recovery.md'
-            )
+            # A pending recovery may replace one that never ran, and needs this site's answer.
+            if manifest.generation == manifest.started_generation:
+                alarm = (
+                    f"this site holds saved updates up to step {witnessed.step}, which a recovery "
+                    "has dropped without declaring a loss; it keeps them, and takes no part in the "
+                    'walk; see "A recovery dropped saved updates" in docs/recovery.md'
+                )
             manifest = msgspec.structs.replace(
                 manifest, recovery=None, earlier_recovery_positions=()
             )
-            if self.save_loss_alarm is None:
-                context.log_event(events.ForkDetected(alarm))
+        if alarm is not None and self.save_loss_alarm is None:
+            context.log_event(events.ForkDetected(alarm))
         self.save_loss_alarm = alarm
         context.set_manifest(manifest)
 

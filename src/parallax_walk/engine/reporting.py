@@ -74,6 +74,7 @@ def get_node_status(
         release_error=context.upgrades.describe_outdated_release(),
         run=context.manifest.get_run_number(anchor.run),
         base_model=run.model.name if run else None,
+        has_dropped_saves=site.manifests.save_loss_alarm is not None,
         first_start_objection=find_first_start_objection(context, replica.anchor),
     )
 

@@ -173,7 +173,9 @@ class VersionRoutes:
         except ReadRefusedError as error:
             status, sites = self._backend.get_status(), self._backend.get_manifest().sites
             is_removed = any(site.removed and site.site_id == status.site_id for site in sites)
-            if status.is_caught_up or status.has_fork or status.has_manifest_conflict or is_removed:
+            has_alarm = status.has_fork or status.has_manifest_conflict or is_removed
+            # The export is the only way to keep a model that a recovery has dropped.
+            if (status.is_caught_up or has_alarm) and not status.has_dropped_saves:
                 raise
             if pinned_step is not None and (
                 version := self._backend.get_version(pinned_step, renews_lease)
