@@ -150,3 +150,38 @@ def test_export_of_only_the_first_row_of_one_note_asks(tmp_path, first_text):
     rows = [("mrn", "note_id", "line", "text"), (1, 1, 1, first_text), (1, 1, 2, "c")]
     run_unanswered(tmp_path, "a.csv", encode_rows(*rows))
     assert "--allow-erasing" in run_unanswered(tmp_path, "a.csv", encode_rows(*rows[:2]))["error"]
+
+
+def test_retraction_with_another_patient_and_text_asks(tmp_path):
+    store_rows(tmp_path, (1, 1, "a"))
+    retraction = (2, 1, "of another system", "entered-in-error")
+    assert "--note-id-prefix" in prepare_rows(tmp_path, retraction)["error"]
+    assert store_rows(tmp_path, retraction, options=["--trust-note-ids"])["retracted_count"] == 1
+
+
+def test_later_document_with_a_lower_version_id_asks(tmp_path):
+    for text, day, version_id in (("a", 1, "4"), ("b", 2, "4"), ("c", 3, "5"), ("d", 4, "1")):
+        meta = {"lastUpdated": f"2025-01-0{day}T08:00:00Z", "versionId": version_id}
+        error = prepare_resources(tmp_path, build_version(text, day, meta=meta))["error"]
+    assert "--note-id-prefix" in error and read_all_notes(tmp_path) == ["c"]
+
+
+@pytest.mark.parametrize("options", [[], ["--source=clinic", "--note-id-prefix=clinic:"]])
+def test_patient_id_with_identifiers_of_another_system_asks(tmp_path, options):
+    def prepare_patient(systems, options=()):
+        identifiers = [{"system": f"urn:{system}", "value": "7"} for system in systems]
+        resources = [build_patient(1) | {"identifier": identifiers}, build_version("a", 1)]
+        return prepare_resources(tmp_path, *resources, options=options)["error"]
+
+    for systems in ("a", "ab", "b", ""):
+        assert prepare_patient(systems) is None
+    assert "another server" in prepare_patient("c", options)
+    assert prepare_patient("c", [*options, "--unique-ids"]) is None
+
+
+@pytest.mark.xfail(strict=True, reason="the file equals an export after a deletion")
+def test_snapshot_that_is_cut_between_two_rows_erases_nothing(tmp_path):
+    rows = [(index, index, f"note {index}") for index in range(30)]
+    store_rows(tmp_path, *rows)
+    prepare_rows(tmp_path, *rows[:-1], options=["--snapshot"])
+    assert len(read_all_notes(tmp_path)) == len(rows)

@@ -84,6 +84,8 @@ class Link(msgspec.Struct, gc=False):
     position: str = ""
     # Whether the record has no link but these.
     is_complete: bool = True
+    # The systems of the record's identifiers, if `patient` is only its id on one server.
+    systems: frozenset[str] = frozenset()
 
 
 def encode_time_version(time_us: int, sequence_number: int = 0) -> bytes:
@@ -93,6 +95,10 @@ def encode_time_version(time_us: int, sequence_number: int = 0) -> bytes:
 
 def decode_time_version(version: bytes) -> int:
     return int.from_bytes(version[1:9]) - 2**63
+
+
+def decode_sequence_number(version: bytes) -> int:
+    return int.from_bytes(version[9:17])
 
 
 def encode_number_version(text: str, is_dotted: bool = False) -> bytes:

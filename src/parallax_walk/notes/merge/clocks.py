@@ -28,7 +28,7 @@ class Clock(NamedTuple):
             return False
         if self.zones == Zones.STATED:
             # A date has no zone.
-            return is_within(*earlier, _HOUR_US) != is_within(*later, _HOUR_US)
+            return is_date(*earlier) != is_date(*later)
         return self.zones == Zones.MIXED or (
             is_within(end, start, _MAX_REPEATED_US)
             and _is_repeated_hour(_decode_local_time(end), _decode_local_time(start))
@@ -52,6 +52,10 @@ def is_within(earlier: bytes, later: bytes, max_gap_us: int) -> bool:
         earlier[:1] == later[:1] == TIME_TYPE
         and decode_time_version(later) - decode_time_version(earlier) <= max_gap_us
     )
+
+
+def is_date(first: bytes, last: bytes) -> bool:
+    return first.startswith(TIME_TYPE) and not is_within(first, last, _HOUR_US)
 
 
 def _decode_local_time(version: bytes) -> datetime:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Set
 from enum import Enum
 
-from parallax_walk.notes.changes import Action
+from parallax_walk.notes.changes import TIME_TYPE, Action, decode_sequence_number
 from parallax_walk.notes.merge.components import Components
 from parallax_walk.notes.merge.options import Conflicts, DeletedNotes, MergeOptions
 from parallax_walk.notes.merge.rule import Changes, Head
@@ -22,8 +22,8 @@ class Conflict(Enum):
     """The value is the cause and the remedy."""
 
     REUSED_KEY = (
-        "a note with this identifier has another text, and another patient or none; "
-        + _IDENTIFIER_REMEDY
+        "a note with this identifier has another text, and another patient, none or a higher "
+        "versionId; " + _IDENTIFIER_REMEDY
     )
     OTHER_SOURCE = f"another source has stored a note with this identifier; {_IDENTIFIER_REMEDY}"
     OTHER_PREFIX = (
@@ -79,7 +79,31 @@ def find_key_conflict(changes: Changes, find_patient: FindPatient) -> Conflict |
         unknown = (h for h in versions if h in changes.stored or h.text_digest not in known_texts)
         if len({graph.find_root(head.text_digest) for head in unknown}) > 1:
             return Conflict.REUSED_KEY
+        if _has_reversed_counter(versions):
+            return Conflict.REUSED_KEY
+    payloads = (*changes.history, *(head[:2] for head in versions))
+    numbers = {find_patient(patient) for patient, _ in payloads if patient}
+    texts = {changes.empty_text, *(text for _, text in payloads)}
+    if any(head.is_live and head.patient for head in changes.stored) and any(
+        head.is_deletion
+        and head.patient
+        and find_patient(head.patient) not in numbers
+        and head.text_digest not in texts
+        for head in new_changes
+    ):
+        return Conflict.REUSED_KEY
     return None
+
+
+def _has_reversed_counter(versions: list[Head]) -> bool:
+    """Whether a later FHIR document has a lower `versionId`, as one of another server may."""
+    counted = sorted(
+        head.min_version
+        for head in versions
+        if head.min_version == head.max_version and head.min_version.startswith(TIME_TYPE)
+    )
+    counters = list(map(decode_sequence_number, counted))
+    return counters != sorted(counters)
 
 
 def list_other_sources(changes: Changes, find_patient: FindPatient) -> set[int]:

@@ -100,9 +100,6 @@ def write_heads(tables: NoteTables, key: bytes, heads: set[Head], others: Iterab
         payloads = {other[:2] if other.is_live else (other.patient, b"")} - live_payloads
         if other.is_undated and live_payloads:
             payloads.add(rule.RECREATED)
-        if other.is_deletion and not other.is_undated:
-            values = (key, rule.digest_change(other))
-            tables.execute("INSERT OR IGNORE INTO marks VALUES (?, ?)", values)
         for payload in filter(any, payloads):
             tables.execute("INSERT OR IGNORE INTO history VALUES (?, ?, ?)", (key, *payload))
 
@@ -166,13 +163,18 @@ class HeadMerger:
                 UNKNOWN_VERSION,
             )
             for winner in heads if is_final else ():
-                values = (key, rule.digest_resolution(loser, winner))
+                values = (key, rule.digest_resolution(loser, winner, changes.is_repeatable(loser)))
                 self._tables.execute("INSERT OR IGNORE INTO resolutions VALUES (?, ?)", values)
         if new_heads := heads.difference(changes.stored):
             # A head with another type of version would conflict with each later change.
             types = {head.max_version[:1] for head in new_heads if head.is_live} - {NO_VERSION}
             heads = {head for head in heads if not types or head.max_version[:1] in types}
         others = {*changes.stored, *changes.incoming} - heads
+        for head in others:
+            is_repeatable = head in candidates and changes.is_repeatable(head)
+            if head.is_deletion and not (head.is_undated or is_repeatable):
+                values = (key, rule.digest_change(head))
+                self._tables.execute("INSERT OR IGNORE INTO marks VALUES (?, ?)", values)
         if others or heads != stored:
             write_heads(self._tables, key, heads, others)
         if any(head.is_deletion for head in changes.stored):

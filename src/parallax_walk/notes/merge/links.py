@@ -6,7 +6,7 @@ a link but cannot restore one.
 
 from collections import defaultdict
 
-from parallax_walk.notes.changes import Link
+from parallax_walk.notes.changes import ImportRefusedError, Link
 from parallax_walk.notes.store.tables import NoteTables
 
 Numbers = tuple[bytes, bytes]
@@ -55,6 +55,8 @@ class LinkUpdater:
         key, execute = self._tables.key, self._tables.execute
         patient = key.digest_patient_id(link.patient)
         others = set(map(key.digest_patient_id, link.same_patients)) - {patient}
+        if link.systems:
+            self._check_systems(link, patient)
         if not link.key:
             for other in (patient, *others):
                 execute(_INSERT_LINK, (b"", patient, other, b"", b""))
@@ -75,6 +77,21 @@ class LinkUpdater:
         for other in (patient, *others):
             execute(_INSERT_LINK, (digest, patient, other, link.min_version, link.max_version))
         return pairs
+
+    def _check_systems(self, link: Link, patient: bytes) -> None:
+        """Two servers may have one id for two patients, who then share no identifier system."""
+        tables = self._tables
+        marks = {tables.key.digest_hash(i.encode(errors="surrogatepass")) for i in link.systems}
+        rows = tables.execute("SELECT value FROM marks WHERE key = ?", (patient,))
+        if (stored := {value for (value,) in rows}) and stored.isdisjoint(marks):
+            raise ImportRefusedError(
+                f"{link.file!r}, {link.position}",
+                "another Patient with this id has only identifiers of other systems, and may be "
+                "of another server; pass --patient-system URL, with --source NAME and "
+                "--note-id-prefix for each server, or --unique-ids once if an id is one patient",
+            )
+        new_rows = [(patient, mark) for mark in marks - stored]
+        tables.writer.execute_many("INSERT INTO marks VALUES (?, ?)", new_rows)
 
     def drop_omitted_links(self) -> None:
         execute = self._tables.execute

@@ -12,7 +12,7 @@ from parallax_walk.notes.withdrawals.entries import Kind, Withdrawals
 _SELECT_RELATED_NUMBERS = f"""
 SELECT patient, other FROM links WHERE patient != other UNION ALL SELECT patient, other FROM pairs
 UNION ALL SELECT substr(value, 1, {DIGEST_BYTES}), substr(value, {DIGEST_BYTES + 1})
-FROM withdrawal_entries WHERE kind = '{Kind.SAME_PATIENT}'"""
+FROM withdrawal_entries WHERE kind IN ('{Kind.SAME_PATIENT}', '{Kind.RELATED_NUMBERS}')"""
 # A text that more record numbers have had is a template.
 _MAX_HOLDER_COUNT = 5
 # The numbers of two patients who have ever had two equal texts, or one if either has at most two
@@ -60,15 +60,20 @@ def record_arrivals(withdrawals: Withdrawals) -> None:
     last_unit_id = read_integer("SELECT max(last_unit_id) FROM imports")
     for statement in _MARK_OLD_UNITS if last_unit_id else _MARK_OLD_UNITS[-1:]:
         execute(statement, {"last_unit_id": last_unit_id})
-    query = f"SELECT {POSITION}, unit_id FROM {UNITS_WITH_ORIGINS} WHERE digest = ?"
+    query = f"SELECT {POSITION}, unit_id, digest FROM {UNITS_WITH_ORIGINS} WHERE digest = ?"
     pairs = execute(_SELECT_RELATED_NUMBERS).fetchall()
     if last_unit_id:
         pairs += execute(_SELECT_NUMBERS_WITH_SHARED_TEXTS, (withdrawals.tables.key.empty_text,))
     for numbers in Components(pairs).list_members().values():
         units = sorted(row for number in numbers for row in execute(query, (number,)))
-        for position, unit_id in units:
+        for position, unit_id, _ in units:
             if position > units[0][0]:
                 execute("REPLACE INTO origins VALUES (?, ?)", (unit_id, units[0][0]))
+        # A restore to before the first of them loses an import id, which the node notices.
+        if units and last_unit_id and units[0][0] <= last_unit_id:
+            later_numbers = set(numbers) - {row[2] for row in units if row[0] == units[0][0]}
+            values = (withdrawals.encode_pair(units[0][2], number) for number in later_numbers)
+            withdrawals.record_entries((Kind.RELATED_NUMBERS, value) for value in values)
     unit_id = read_integer("SELECT max(unit_id) FROM units")
     if unit_id and (not last_unit_id or read_integer(_ANY_NEW_PATIENT, last_unit_id)):
         execute("INSERT INTO imports VALUES (?, ?)", (1 + secrets.randbits(62), unit_id))

@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from parallax_walk.notes.changes import FILE_NAME_TYPE, FINAL_VERSION, NO_VERSION, Action
 from parallax_walk.notes.digests import DIGEST_BYTES
-from parallax_walk.notes.merge.clocks import MAX_ZONE_OFFSET_US, Clock, is_within
+from parallax_walk.notes.merge.clocks import MAX_ZONE_OFFSET_US, Clock, is_date, is_within
 from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID
 
 # A type of its own, so it is ordered with no version that a source states.
@@ -72,6 +72,15 @@ class Changes(NamedTuple):
     def is_future(self, head: Head) -> bool:
         return is_before(self.future_version, head.min_version) or self.has_mark(head.min_version)
 
+    def is_repeatable(self, head: Head) -> bool:
+        """Whether a further deletion may have the same row, because its day may not be over."""
+        return (
+            head.is_deletion
+            and not head.is_undated
+            and is_date(*head[3:5])
+            and is_within(head.max_version, self.import_version, MAX_ZONE_OFFSET_US)
+        )
+
     def list_former_texts(self) -> set[bytes]:
         return {text for _, text in self.history} - {b"", RECREATED[1]}
 
@@ -124,8 +133,9 @@ def merge_changes(changes: Changes) -> set[Head]:
     return heads - overruled or heads
 
 
-def digest_resolution(loser: Head, winner: Head) -> bytes:
+def digest_resolution(loser: Head, winner: Head, is_repeatable: bool = False) -> bytes:
     values = [() if head.is_undated else head[:5] for head in (loser, winner)]
+    values += [()] * is_repeatable
     return blake3(msgspec.msgpack.encode(values)).digest(DIGEST_BYTES)
 
 
@@ -136,9 +146,10 @@ def digest_change(head: Head) -> bytes:
 def _is_overruled(loser: Head, winner: Head, changes: Changes) -> bool:
     """Without the change that it preceded, a deletion with no version of its own may be new."""
     is_ambiguous = loser.is_undated or (loser.is_deletion and loser[3:5] == winner[3:5])
-    return (winner in changes.incoming or not is_ambiguous) and (
-        digest_resolution(loser, winner) in changes.resolutions
-    )
+    if winner not in changes.incoming:
+        return not is_ambiguous and digest_resolution(loser, winner) in changes.resolutions
+    digests = (digest_resolution(loser, winner, is_repeatable) for is_repeatable in (False, True))
+    return not changes.resolutions.isdisjoint(digests)
 
 
 def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
@@ -174,7 +185,7 @@ def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
         is_amended = changes.has_ordered_runs and head.text_digest != other.text_digest
         return head.is_live and has_equal_version and is_replaced and (is_moved or is_amended)
     if other.is_deletion:
-        if (other.is_undated or not changes.is_new(other)) and (
+        if (other.is_undated or changes.stored) and (
             _may_follow(head, other, changes) or _may_be_correction(head, other, changes)
         ):
             return False
@@ -202,11 +213,16 @@ def _may_be_reversed(earlier: Head, later: Head, changes: Changes) -> bool:
     if later.is_deletion:
         if not _may_be_correction(earlier, later, changes):
             return False
+        # The start of an undated deletion only says that it follows the note that was stored.
+        is_next = get_next_version(earlier.max_version) == later.min_version
+        if later.is_undated and (changes.is_new(later) or is_next):
+            return True
     elif later in changes.incoming or earlier[:2] in {head[:2] for head in changes.stored}:
         return False
-    return changes.clock.is_confusable(earlier[3:5], later[3:5]) or (
-        not changes.is_new(later)
-        and (has_two_sources or (changes.is_future(later) and not changes.is_future(earlier)))
+    return (
+        has_two_sources
+        or changes.clock.is_confusable(earlier[3:5], later[3:5])
+        or changes.is_future(later)
     )
 
 

@@ -59,6 +59,7 @@ MERGE_SCHEMA = (
 OPTIONAL_SCHEMA = (
     # A note's outdated retractions, and its versions that were in the future when imported.
     # For the key of a link, the links that it has dropped without a version.
+    # For the id of a FHIR Patient, the systems of its identifiers.
     """CREATE TABLE IF NOT EXISTS marks (
         key BLOB, value BLOB, PRIMARY KEY (key, value)) WITHOUT ROWID""",
     # The `line_ends` of each text that was joined from several rows.

@@ -32,6 +32,8 @@ class Kind(StrEnum):
     # The answer about two record numbers, and whether it prevails over a source's link.
     SAME_PATIENT = "same_patient"
     OVERRULED_LINK = "overruled_link"
+    # Two record numbers that share their arrival, which a restored store may not know.
+    RELATED_NUMBERS = "related_numbers"
     # Two record numbers whose missing answer withholds notes.
     DOUBTFUL_PAIR = "doubtful_pair"
     # The value of a request that has matched no note so far.

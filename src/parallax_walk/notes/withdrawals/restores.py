@@ -37,8 +37,8 @@ UNION ALL SELECT 1 FROM notes WHERE id_digest = ?1 OR text_digest = ?2"""
 RESTORE_MESSAGE = (
     "the node does not use these notes, because they were restored or copied without a later list "
     "of withdrawals, so a patient who was removed after the backup may be stored again; repeat "
-    "each `parallax data remove` since then, and run `parallax data erase DIRECTORY "
-    "--confirm-restore`"
+    "each `parallax data remove`, `data link` and import since then, and run `parallax data erase "
+    "DIRECTORY --confirm-restore`"
 )
 
 
