@@ -179,7 +179,7 @@ def test_annotations_are_not_read_as_notes(tmp_path):
 def test_encoding_option_garbles_no_other_file(tmp_path):
     run_prepare(tmp_path, "a.parquet", encode_parquet(["Fièvre"]), "--encoding=cp1252")
     report = run_prepare(tmp_path, "a.csv", encode_csv(["Œdème"]), "--encoding=cp1252")
-    assert "with --encoding utf-8" in report["error"]
+    assert "without --encoding" in report["error"]
     assert read_all_notes(tmp_path) == ["Fièvre"]
 
 

@@ -110,3 +110,23 @@ def test_answer_that_one_text_file_is_a_note_is_not_remembered(tmp_path):
     content = b"mrn,text\n7,a\n8,b\n"
     assert run_unanswered(tmp_path, "a.txt", content, "--format=text")["error"] is None
     assert "--format csv" in run_unanswered(tmp_path, "b.txt", content)["error"]
+
+
+@pytest.mark.parametrize(
+    ("option", "name"), [("--format=text", "b.out"), ("--format=csv", "b.bak")]
+)
+def test_stored_format_admits_no_stray_file(tmp_path, option, name):
+    assert run_unanswered(tmp_path, "a.out", b"mrn,text\n7,a\n", option)["error"] is None
+    assert "suffix" in run_unanswered(tmp_path, name, b"mrn,text\n8,b\n")["error"]
+
+
+def test_stored_options_change_no_letter_and_no_utf_8_file(tmp_path):
+    exports = [
+        ("mrn,text\n7,38 \u00b0C\n", "cp1252", ["--format=csv", "--encoding=cp1252"]),
+        ("mrn,text\n7,39 \u00b0C\n", "utf-8", []),
+        ("Dear colleague", "utf-8", []),
+        ("mrn,text\n7,40 \u00b0C\n", "cp1252", ["--source=table"]),
+    ]
+    for text, encoding, options in exports:
+        assert run_unanswered(tmp_path, "a.txt", text.encode(encoding), *options)["error"] is None
+    assert read_all_notes(tmp_path) == ["38 \u00b0C", "39 \u00b0C", "40 \u00b0C", "Dear colleague"]

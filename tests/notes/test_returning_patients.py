@@ -22,9 +22,28 @@ def test_source_keeps_its_number_format(tmp_path, spelling, step):
     store_rows(tmp_path, (first, first, "", VOID))
 
 
-def test_punctuation_in_a_record_number_is_a_new_format(tmp_path):
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_punctuated_spelling_of_a_known_number_asks(tmp_path, is_removed):
     store_rows(tmp_path, (1234567, 1, "a"))
-    assert "number format" in prepare_rows(tmp_path, ("123-45-67", 2, "b"))["error"]
+    rows = [("123-45-67", 2, "b")]
+    if is_removed:
+        run_remove(tmp_path, "--patient=1234567")
+        rows += [("765-43-21", 3, "c"), ("765-43-22", 4, "d")]
+    assert "format" in prepare_rows(tmp_path, *rows)["error"]
+
+
+def test_signs_suffixes_and_fractions_are_no_new_formats(tmp_path):
+    store_rows(tmp_path, (48730756, "312.99", "a"), (-48730756, "312.98", "b"))
+    store_rows(tmp_path, ("48730756-1", "312.100", "c"))
+
+
+@pytest.mark.parametrize("plain", ["0048213", "48213"])
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_formula_with_leading_zeros_is_a_spelling_of_the_number(tmp_path, plain, is_stored):
+    store_rows(tmp_path, ('="0048213"' if is_stored else '="7"', 1, "a"))
+    if not is_stored:
+        run_remove(tmp_path, "--patient", '="0048213"')
+    assert "format" in prepare_rows(tmp_path, (plain, 2, "b"), options=["--source=lab"])["error"]
 
 
 def test_one_format_covers_short_and_long_numbers(tmp_path):
@@ -91,3 +110,10 @@ def test_removal_asks_about_a_number_that_already_has_the_texts(tmp_path, answer
     assert run_remove(tmp_path, "--patient=1")["unanswered"] and read_all_notes(tmp_path) == []
     assert run_remove(tmp_path, "--patient=1", *answer)["error"] is None
     assert read_all_notes(tmp_path) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the store equals one with a template of two patients")
+def test_removal_finds_an_only_note_that_was_reissued_before_it(tmp_path):
+    store_rows(tmp_path, *build_rows(1, "a"), *build_rows(2, "a"))
+    run_remove(tmp_path, "--patient=1")
+    assert read_all_notes(tmp_path) == []

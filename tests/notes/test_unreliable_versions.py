@@ -29,6 +29,7 @@ REVERSED_VERSIONS = {
 }
 LATER_RUN_VERSIONS = {
     "server moved to UTC": ("2025-06-01 18:00:00", "2025-06-01 09:00:00", []),
+    "missing time": ("2025-06-01 18:00:00", "1900-01-01 00:00:00", []),
     "month first": ("20/09/2025", "10/01/2025", DAY_FIRST),
 }
 
@@ -45,7 +46,8 @@ def test_later_retraction_with_a_doubtful_version_withholds_and_asks_once(
     version, retraction_version, options = (REVERSED_VERSIONS | LATER_RUN_VERSIONS)[case]
     note, retraction = (1, 1, "<a>", "final", version), (1, 1, "", VOID, retraction_version)
     store_rows(tmp_path, note, OTHER_ROW, options=options)
-    check_question(tmp_path, retraction)
+    for rows in ([retraction], [note, retraction]):
+        check_question(tmp_path, *rows)
     assert store_rows(tmp_path, note)["disputed_note_count"] == 1
     assert read_all_notes(tmp_path) == ["other"]
     assert store_rows(tmp_path, retraction, options=answer)["disputed_note_count"] == 0
@@ -136,9 +138,18 @@ def test_deletion_and_insertion_of_an_unchanged_text_ask(tmp_path):
             [[("a", VOID, "01 09:00")], [("a", "final", "01 10:00")], [("a", VOID, "01 09:00")]],
             ["a"],
         ),
+        ([[("a", "final", "01"), ("[Entered in error]", VOID, "01")]], []),
         ([[("b", "final", "09")], [("a", VOID, "02")]], ["b"]),
     ],
-    ids=["one day", "one export", "amended", "feed", "repeated export", "late export"],
+    ids=[
+        "one day",
+        "one export",
+        "amended",
+        "feed",
+        "repeated export",
+        "placeholder",
+        "late export",
+    ],
 )
 def test_ordinary_local_times_ask_nothing(tmp_path, nights, expected):
     for rows in nights:
@@ -152,3 +163,31 @@ def test_corrected_export_ends_the_withholding(tmp_path):
     assert run_data_command("status", tmp_path / "out")["disputed_note_count"] == 2
     store_rows(tmp_path, (1, 1, "", VOID, "2025-06-02"), (1, 2, "", VOID, "2025-06-10"))
     assert read_all_notes(tmp_path) == ["1"]
+
+
+def test_older_retraction_that_quotes_the_stored_text_asks(tmp_path):
+    store_rows(tmp_path, (1, 1, "a", "final", "2026-01-02"))
+    check_question(tmp_path, (1, 1, "a", VOID, "2025-01-03"))
+
+
+@pytest.mark.parametrize("output", ["out", "successor"])
+def test_withholding_outlasts_an_amendment_and_its_directory(tmp_path, output):
+    store_rows(tmp_path, (1, 1, "a", "final", "2025-06-09 12:00"))
+    check_question(tmp_path, (1, 1, "", VOID, "2025-06-09 11:00"))
+    amended = (1, 1, "b", "final", "2025-06-09 12:01")
+    assert store_rows(tmp_path, amended, output=output)["withheld_note_count"] == 1
+    assert store_rows(tmp_path, amended, options=KEEP, output=output)["withheld_note_count"] == 0
+
+
+def test_answer_to_keep_a_note_covers_no_retraction_of_its_new_text(tmp_path):
+    store_rows(tmp_path, (1, 1, "a"))
+    store_rows(tmp_path, (1, 1, "a", VOID), (1, 1, "b"), options=KEEP)
+    check_question(tmp_path, (1, 1, "b"), (1, 1, "b", VOID))
+
+
+def test_erased_note_does_not_outlive_a_second_retraction(tmp_path):
+    note = (1, 1, "a", "final", "2025-06-09 12:00")
+    store_rows(tmp_path, note)
+    for time_text, options in (("03:00", ERASE), ("04:00", [])):
+        store_rows(tmp_path, (1, 1, "", VOID, f"2025-06-09 {time_text}"), options=options)
+    check_question(tmp_path, note)

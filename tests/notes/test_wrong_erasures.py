@@ -27,8 +27,9 @@ LONG_TEXT = "The wound is healing well. " * 2000 + "End."
 
 
 def build_patient(number, other=None, day=None):
+    """Each ten in `day` is a further year."""
     links = [{"type": "replaced-by", "other": {"reference": f"Patient/{other}"}}] * bool(other)
-    meta = {"lastUpdated": f"2025-01-0{day}"} if day else {}
+    meta = {"lastUpdated": f"{2025 + day // 10}-01-0{day % 10}"} if day else {}
     return {"resourceType": "Patient", "id": str(number), "link": links, "meta": meta}
 
 
@@ -41,6 +42,7 @@ def build_patient(number, other=None, day=None):
         ((1, None), (1, 2), 1),
         ((None, None), (1,), 1),
         ((1, 2), (1,), 1),
+        ((901, 2), (1, 2), 1),
     ],
 )
 def test_removal_after_an_undone_merge_asks(tmp_path, days, unlinked_numbers, unit_count):
@@ -113,15 +115,22 @@ def test_undone_link_restores_no_removed_text(tmp_path):
     assert read_all_notes(tmp_path) == ["b"]
 
 
-def test_snapshot_keeps_a_note_that_another_source_has_without_an_identifier(tmp_path):
+@pytest.mark.parametrize("is_retracted", [False, True])
+def test_snapshot_keeps_a_note_that_another_source_has_without_an_identifier(
+    tmp_path, is_retracted
+):
     snapshot = ["--snapshot", "--allow-erasing=1"]
     store_rows(tmp_path, (1, "", "a"))
     splits = read_splits(tmp_path)
     for row in ((1, 1, "a"), (2, 2, "b")):
         store_rows(tmp_path, row, options=snapshot)
     assert read_splits(tmp_path).items() > splits.items()
-    store_rows(tmp_path, (2, "", "c"), options=snapshot)
-    assert read_all_notes(tmp_path) == ["b", "c"]
+    if is_retracted:
+        store_rows(tmp_path, (1, 1, "", "entered-in-error"))
+    else:
+        for row in ((2, "", "b"), (2, 2, "b")):
+            store_rows(tmp_path, row, options=snapshot)
+    assert read_all_notes(tmp_path) == ["b"]
 
 
 @pytest.mark.parametrize(
@@ -185,3 +194,23 @@ def test_snapshot_that_is_cut_between_two_rows_erases_nothing(tmp_path):
     store_rows(tmp_path, *rows)
     prepare_rows(tmp_path, *rows[:-1], options=["--snapshot"])
     assert len(read_all_notes(tmp_path)) == len(rows)
+
+
+@pytest.mark.parametrize(
+    ("final_version", "draft_version", "draft_numbers", "expected_text"),
+    [(2, 2, [3], "a\nb\nc"), (1, 3, [3], "a\nb\nc"), (2, 3, [3], "a\nb"), (2, 2, [1, 2], "a\nb")],
+)
+def test_only_a_draft_of_the_next_row_keeps_a_stored_one(
+    tmp_path, final_version, draft_version, draft_numbers, expected_text
+):
+    def prepare_lines(*rows):
+        content = encode_rows(
+            ("mrn", "note_id", "line", "text", "state", "changed"), *((1, *row) for row in rows)
+        )
+        options = ("--status-column=state", "--draft-status=draft", "--version-column=changed")
+        assert run_unanswered(tmp_path, "a.csv", content, *options)["error"] is None
+
+    prepare_lines(*((1, number, text, "final", 1) for number, text in enumerate("abc", 1)))
+    drafts = [(1, number, "x", "draft", draft_version) for number in draft_numbers]
+    prepare_lines((1, 1, "a", "final", final_version), (1, 2, "b", "final", final_version), *drafts)
+    assert read_all_notes(tmp_path) == [expected_text]

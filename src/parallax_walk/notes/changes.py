@@ -65,6 +65,8 @@ class Change(msgspec.Struct, gc=False):
     is_unterminated: bool = False
     # Of a note that was joined from rows: how many lines of `text` each row completes.
     line_ends: tuple[int, ...] = ()
+    # Of such a note's last row, or of a draft row.
+    line_number: int | None = None
 
 
 class Link(msgspec.Struct, gc=False):

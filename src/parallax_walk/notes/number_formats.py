@@ -6,7 +6,7 @@ A store does not remove them: 1.234 and 123.456.789 are also identifiers in thei
 import re
 import unicodedata
 
-from parallax_walk.notes.identifiers import normalize_text
+from parallax_walk.notes.identifiers import Identifier, normalize_text
 
 PLAIN = "none"
 # The first keep a spreadsheet from converting the value.
@@ -14,7 +14,7 @@ _WRAPPERS = {"formula": ('="', '"'), "apostrophe": ("'", ""), "quotes": ('"', '"
 _SEPARATORS = {",": "comma", ".": "period", " ": "space", "'": "apostrophe", "\u2019": "apostrophe"}
 # India groups by two digits above the thousands.
 _GROUPED_NUMBER = re.compile(r"(\d{1,3}([,.' \u2019])(?:\d{2,3}\2)*\d{3})(?:[.,]00?)?")
-_PUNCTUATED_NUMBER = re.compile(r"(?:[\W_]*\d){4,}[\W_]*")
+_PUNCTUATED_NUMBER = re.compile(r"(?!-\d+$)(?:[\W_]*\d){4,}[\W_]*")
 _MAX_NUMBER_LENGTH = 64
 
 
@@ -35,16 +35,29 @@ def split_format(identifier: str) -> tuple[str, str | None, str]:
     return wrapper, PLAIN, normalized
 
 
-def is_punctuated_number(text: str) -> bool:
-    """Whether `text` has only digits and punctuation, as 123-45-67 has."""
-    is_possible = len(text) <= _MAX_NUMBER_LENGTH and not text.isdigit()
-    return is_possible and _PUNCTUATED_NUMBER.fullmatch(text) is not None
+def is_decimal_fraction(text: str) -> bool:
+    """Whether `text`, as 312.99 does, has a period that is no thousands separator."""
+    integer, _, fraction = text.partition(".")
+    return integer.isdigit() and fraction.isdigit()
 
 
-def list_formatted_spellings(plain_identifier: str) -> list[str]:
-    spellings = [start + plain_identifier + end for start, end in _WRAPPERS.values()]
-    if plain_identifier.isdecimal() and 3 < len(plain_identifier) <= _MAX_NUMBER_LENGTH:
-        grouped = f"{int(plain_identifier):,}"
-        spellings += (grouped.replace(",", separator) for separator in _SEPARATORS)
-    # The store reads 12.000 as 12.
-    return [item for item in spellings if len(item) > 7 or not item.endswith(".000")]
+def strip_punctuation(text: str) -> str:
+    """Return the digits of a number such as 123-45-67, and any other text as it is."""
+    if len(text) > _MAX_NUMBER_LENGTH or not _PUNCTUATED_NUMBER.fullmatch(text):
+        return text
+    return normalize_text("".join(filter(str.isdigit, text)))
+
+
+def list_other_spellings(identifier: str) -> list[str]:
+    """Return normalized identifiers. A wrapper keeps the leading zeros that `identifier` has."""
+    plain = identifier if identifier.isalnum() else split_format(identifier)[2]
+    normalized = normalize_text(plain)
+    spellings = {
+        start + text + end for start, end in _WRAPPERS.values() for text in (plain, normalized)
+    }
+    if normalized.isdecimal() and 3 < len(normalized) <= _MAX_NUMBER_LENGTH:
+        grouped = f"{int(normalized):,}"
+        spellings.update(grouped.replace(",", separator) for separator in _SEPARATORS)
+        # The store reads 12.000 as 12.
+        spellings.discard(f"{normalized[:-3]}.000")
+    return list(map(Identifier, {normalized, *spellings} - {normalize_text(identifier)}))

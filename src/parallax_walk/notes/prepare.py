@@ -8,7 +8,7 @@ from pathlib import Path
 from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.notes.changes import ImportRefusedError
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
-from parallax_walk.notes.merge.disputes import DisputeError, withhold_notes
+from parallax_walk.notes.merge.disputes import Dispute, DisputeError, withhold_notes
 from parallax_walk.notes.merge.options import MergeCounts, MergeOptions
 from parallax_walk.notes.merge.patients import Patients
 from parallax_walk.notes.merge.run import merge_run, update_sources
@@ -92,7 +92,7 @@ def prepare_notes(
             report.error = str(error)
             writer.discard_log()
             if isinstance(error, DisputeError):
-                report.error += _withhold_disputed_notes(writer, site, error.note_keys)
+                report.error += _withhold_disputed_notes(writer, site, error.disputes)
             return report
         report.is_committed = True
         # An error recurs in `complete_command`, which reports it with the remedy.
@@ -103,12 +103,12 @@ def prepare_notes(
     return report
 
 
-def _withhold_disputed_notes(writer: StoreWriter, site: Site, note_keys: dict[int, bytes]) -> str:
+def _withhold_disputed_notes(writer: StoreWriter, site: Site, disputes: set[Dispute]) -> str:
     """Return the end of the refusal's message."""
     with open_command(writer, site.withdrawals_path) as patients:
-        withhold_notes(patients.tables, note_keys)
+        withhold_notes(patients.tables, disputes)
         publish_notes(patients)
-    message = f"{len(note_keys):,} stored note(s) are withheld from training until then"
+    message = f"{len(disputes):,} stored note(s) are withheld from training until then"
     return "; ".join(
         filter(None, (f". {message}", complete_command(writer, site.withdrawals_path)))
     )

@@ -1,11 +1,12 @@
 """How far the times of a source may be from the true order of its changes."""
 
 import functools
+import time
 import zoneinfo
 from datetime import date, datetime, timedelta
 from typing import NamedTuple
 
-from parallax_walk.notes.changes import TIME_TYPE, decode_time_version
+from parallax_walk.notes.changes import TIME_TYPE, decode_time_version, encode_time_version
 from parallax_walk.notes.contract import ZONE_PROPERTY, Contract, SourceKind, Zones
 
 _HOUR_US = 3600 * 10**6
@@ -47,6 +48,12 @@ def create_clock(contract: Contract | None) -> Clock:
     return Clock(zones, _YEAR_US if is_swappable else MAX_ZONE_OFFSET_US)
 
 
+def read_present_versions() -> tuple[bytes, bytes]:
+    """Return the time now, and the latest one that a clock in any zone shows."""
+    time_us = time.time_ns() // 1000
+    return encode_time_version(time_us), encode_time_version(time_us + MAX_ZONE_OFFSET_US)
+
+
 def is_within(earlier: bytes, later: bytes, max_gap_us: int) -> bool:
     return (
         earlier[:1] == later[:1] == TIME_TYPE
@@ -66,8 +73,8 @@ def _is_repeated_hour(earlier: datetime, later: datetime) -> bool:
     """The export's zone is unknown, so every zone counts. Without the zone database, any hour."""
     return not _load_zones() or any(
         all(
-            zone.utcoffset(time) != zone.utcoffset(time.replace(fold=1))
-            for time in (earlier, later)
+            zone.utcoffset(item) != zone.utcoffset(item.replace(fold=1))
+            for item in (earlier, later)
         )
         for zone in _list_zones_with_repeated_hour(earlier.date())
     )
@@ -76,7 +83,7 @@ def _is_repeated_hour(earlier: datetime, later: datetime) -> bool:
 @functools.lru_cache(maxsize=1 << 14)
 def _list_zones_with_repeated_hour(day: date) -> list[zoneinfo.ZoneInfo]:
     start, end = (
-        datetime.combine(day, time) for time in (datetime.min.time(), datetime.max.time())
+        datetime.combine(day, item) for item in (datetime.min.time(), datetime.max.time())
     )
     end = end.replace(fold=1)
     return [

@@ -5,7 +5,6 @@ SQL handles the two common cases, in which a note's only change is its first or 
 
 import functools
 import itertools
-import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
@@ -13,17 +12,16 @@ from parallax_walk.notes.changes import (
     NO_VERSION,
     TIME_TYPE,
     Action,
-    encode_time_version,
 )
 from parallax_walk.notes.merge import rule
-from parallax_walk.notes.merge.clocks import MAX_ZONE_OFFSET_US, create_clock
+from parallax_walk.notes.merge.clocks import create_clock, read_present_versions
 from parallax_walk.notes.merge.conflicts import (
     Conflict,
     find_key_conflict,
     list_other_sources,
     resolve_heads,
 )
-from parallax_walk.notes.merge.disputes import DisputeError, find_stored_notes
+from parallax_walk.notes.merge.disputes import Dispute, DisputeError, find_disputes
 from parallax_walk.notes.merge.options import MergeOptions
 from parallax_walk.notes.merge.patients import Cause
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION, Changes, Head
@@ -68,11 +66,11 @@ class ConflictList:
     def __init__(self, stage: Stage) -> None:
         self._stage, self._counts = stage, Counter[Conflict]()
         self._row_ids: dict[Conflict, list[int]] = defaultdict(list)
-        self._disputed_keys: dict[int, bytes] = {}
+        self._disputes: set[Dispute] = set()
 
     def add_dispute(self, key: bytes) -> None:
         """The run's refusal withholds the stored note with this key."""
-        self._disputed_keys |= find_stored_notes(self._stage.tables, key)
+        self._disputes |= find_disputes(self._stage.tables, key)
 
     def add_conflict(self, conflict: Conflict, row_id: int) -> None:
         self._counts[conflict] += 1
@@ -83,7 +81,7 @@ class ConflictList:
         for conflict in Conflict:
             if count := self._counts[conflict]:
                 error = self._stage.create_refusal(self._row_ids[conflict], count, conflict.value)
-                raise DisputeError(error, self._disputed_keys) if self._disputed_keys else error
+                raise DisputeError(error, self._disputes) if self._disputes else error
 
 
 def read_heads(tables: NoteTables, key: bytes) -> set[Head]:
@@ -112,9 +110,7 @@ class HeadMerger:
         self._tables, self._patients = stage.tables, stage.patients
         # The notes for which a stored answer has prevailed over this run's.
         self.overruled_count = 0
-        time_us = time.time_ns() // 1000
-        self._import_version = encode_time_version(time_us)
-        self._future_version = encode_time_version(time_us + MAX_ZONE_OFFSET_US)
+        self._import_version, self._future_version = read_present_versions()
         self._get_clock = functools.cache(
             lambda item: create_clock(stage.get_source(item).contract)
         )
@@ -157,6 +153,8 @@ class HeadMerger:
             if loser.action == Action.UNREADABLE:
                 self._mark_row("unreadable_rows", row_ids[loser])
                 continue
+            if loser.is_live and any(head.is_deletion for head in heads):
+                self._add_mark(key, rule.digest_change(loser))
             # A stored text without a version may become current again.
             is_final = loser in changes.incoming or loser.max_version not in (
                 NO_VERSION,
@@ -173,8 +171,8 @@ class HeadMerger:
         for head in others:
             is_repeatable = head in candidates and changes.is_repeatable(head)
             if head.is_deletion and not (head.is_undated or is_repeatable):
-                values = (key, rule.digest_change(head))
-                self._tables.execute("INSERT OR IGNORE INTO marks VALUES (?, ?)", values)
+                for mark in (rule.digest_change(head), rule.ANY_DELETION):
+                    self._add_mark(key, mark)
         if others or heads != stored:
             write_heads(self._tables, key, heads, others)
         if any(head.is_deletion for head in changes.stored):
@@ -273,6 +271,9 @@ class HeadMerger:
             head = max(incoming, key=lambda head: (bool(head.patient), head in new_heads, head))
             if head.is_live or head in new_heads:
                 self._mark_row("current_rows" if head.is_live else "deleting_rows", row_ids[head])
+
+    def _add_mark(self, key: bytes, value: bytes) -> None:
+        self._tables.execute("INSERT OR IGNORE INTO marks VALUES (?, ?)", (key, value))
 
     def _mark_row(self, table: str, row_id: int) -> None:
         self._tables.execute(f"INSERT OR IGNORE INTO {table} VALUES (?)", (row_id,))

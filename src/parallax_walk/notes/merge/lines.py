@@ -6,19 +6,25 @@ from parallax_walk.notes.changes import Change
 from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.store.tables import NoteTables
 
+# Drafts that start with the next row continue a note if they have its version, or if that is the
+# stored one. Others are a later version, which says nothing about the rows that this one lacks.
 _SELECT_STORED_LINES = """
-SELECT text, ends FROM draft_keys CROSS JOIN notes ON id_digest = draft_keys.key
+SELECT text, ends FROM notes
 CROSS JOIN line_ends ON (line_ends.key, line_ends.text_digest) = (id_digest, notes.text_digest)
-CROSS JOIN texts USING (note_id) WHERE draft_keys.key = ?"""
+CROSS JOIN texts USING (note_id) WHERE id_digest = :key AND EXISTS (
+    SELECT 1 FROM draft_lines WHERE key = :key GROUP BY version HAVING min(number) = :number + 1
+        AND (version IN (x'', :version)
+            OR :version IN (SELECT min_version FROM heads WHERE key = :key)))"""
 
 
 def append_stored_lines(tables: NoteTables, change: Change) -> None:
     """Keep the stored rows that are now drafts, which can only be the last ones.
 
-    Call it for a joined note, once `draft_keys` is complete.
+    Call it for a joined note, once `draft_lines` is complete.
     """
     key = tables.key.digest_note_id(change.key or "")
-    if (row := tables.execute(_SELECT_STORED_LINES, (key,)).fetchone()) is None:
+    values = {"key": key, "number": change.line_number, "version": change.min_version}
+    if (row := tables.execute(_SELECT_STORED_LINES, values).fetchone()) is None:
         return
     stored_text, stored_ends = row[0], tuple(msgspec.msgpack.decode(row[1]))
     if (row_count := len(change.line_ends)) >= len(stored_ends):

@@ -7,11 +7,12 @@ a link but cannot restore one.
 from collections import defaultdict
 
 from parallax_walk.notes.changes import ImportRefusedError, Link
+from parallax_walk.notes.merge.clocks import read_present_versions
 from parallax_walk.notes.store.tables import NoteTables
 
 Numbers = tuple[bytes, bytes]
-# A link's mark is its two numbers and one of these. A doubtful link had a version, and the
-# statement that lacks it had none, so that may be an abridged copy of the record.
+# A link's mark is its two numbers and one of these. A doubtful link has a version in the future,
+# or the statement that lacks it has no version, and may be an abridged copy of the record.
 _DROPPED, _DOUBTFUL = b"dropped", b"doubtful"
 _INSERT_LINK = """
 INSERT INTO links VALUES (?, ?, ?, ?, ?) ON CONFLICT (key, patient, other) DO UPDATE
@@ -94,13 +95,18 @@ class LinkUpdater:
         tables.writer.execute_many("INSERT INTO marks VALUES (?, ?)", new_rows)
 
     def drop_omitted_links(self) -> None:
-        execute = self._tables.execute
+        execute, (_, future_version) = self._tables.execute, read_present_versions()
         for key, versions in self._stated_versions.items():
             rows, version = execute(_SELECT_RECORD, (key,)).fetchall(), max(versions)
             for patient, other, first, last in rows:
-                is_ordered = b"" < version < first or any(b"" < last < row[2] for row in rows)
+                is_ordered = b"" < version < first <= future_version or any(
+                    b"" < last < row[2] for row in rows
+                )
                 if patient == other or (patient, other) in self._stated_links[key] or is_ordered:
                     continue
                 marks = [patient + other + item for item in (_DROPPED, _DOUBTFUL)]
                 execute("DELETE FROM marks WHERE key = ? AND value IN (?, ?)", (key, *marks))
-                execute("INSERT INTO marks VALUES (?, ?)", (key, marks[bool(last and not version)]))
+                execute(
+                    "INSERT INTO marks VALUES (?, ?)",
+                    (key, marks[bool(last) and (not version or version < first)]),
+                )

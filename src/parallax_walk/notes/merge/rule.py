@@ -11,7 +11,14 @@ from typing import NamedTuple
 import msgspec
 from blake3 import blake3
 
-from parallax_walk.notes.changes import FILE_NAME_TYPE, FINAL_VERSION, NO_VERSION, Action
+from parallax_walk.notes.changes import (
+    FILE_NAME_TYPE,
+    FINAL_VERSION,
+    NO_VERSION,
+    TIME_TYPE,
+    Action,
+    encode_time_version,
+)
 from parallax_walk.notes.digests import DIGEST_BYTES
 from parallax_walk.notes.merge.clocks import MAX_ZONE_OFFSET_US, Clock, is_date, is_within
 from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID
@@ -24,6 +31,10 @@ DELETING_ACTIONS = (int(Action.RESTRICT), int(Action.DELETE))
 Payload = tuple[bytes, bytes]
 # In the history of a note that has outlived a deletion without a version.
 RECREATED: Payload = (b"", b"recreated")
+# In the marks of a note whose outdated deletions are marked.
+ANY_DELETION = b"deletion"
+# Databases write 1970-01-01, 1900-01-01 or 0001-01-01 for a missing time.
+_FIRST_TIME = encode_time_version(2 * 86400 * 10**6)
 
 
 class Head(NamedTuple):
@@ -63,7 +74,8 @@ class Changes(NamedTuple):
     future_version: bytes = FINAL_VERSION
     # The `text_digest` of a deletion that quotes no text.
     empty_text: bytes = b""
-    # Tests for a version that was in the future, or the `digest_change` of an outdated deletion.
+    # Tests for a version that was in the future, or for the `digest_change` of an outdated
+    # deletion or of a note that an answer has erased.
     has_mark: Callable[[bytes], bool] = frozenset[bytes]().__contains__
 
     def is_new(self, head: Head) -> bool:
@@ -78,6 +90,7 @@ class Changes(NamedTuple):
             head.is_deletion
             and not head.is_undated
             and is_date(*head[3:5])
+            and head.min_version <= self.future_version
             and is_within(head.max_version, self.import_version, MAX_ZONE_OFFSET_US)
         )
 
@@ -135,7 +148,9 @@ def merge_changes(changes: Changes) -> set[Head]:
 
 def digest_resolution(loser: Head, winner: Head, is_repeatable: bool = False) -> bytes:
     values = [() if head.is_undated else head[:5] for head in (loser, winner)]
-    values += [()] * is_repeatable
+    # A retraction that quotes the kept text is not the one that preceded it.
+    is_quoted = loser.is_undated and loser.text_digest == winner.text_digest
+    values += [()] * (is_repeatable + 2 * is_quoted)
     return blake3(msgspec.msgpack.encode(values)).digest(DIGEST_BYTES)
 
 
@@ -200,6 +215,9 @@ def _may_be_reversed(earlier: Head, later: Head, changes: Changes) -> bool:
     """Whether the versions, by which `earlier` precedes `later`, may be in the wrong order."""
     if earlier.action == Action.UNREADABLE:
         return False
+    is_returning = changes.is_new(later) and (earlier.is_deletion or not changes.is_new(earlier))
+    if later.is_live and is_returning and changes.has_mark(digest_change(later)):
+        return True
     has_two_sources = len({earlier.source_id, later.source_id} - {EARLIER_SOURCE_ID}) > 1
     if earlier.is_deletion and later.is_live:
         return _may_be_retracted(later, earlier, changes, has_two_sources)
@@ -238,8 +256,15 @@ def _may_be_retracted(live: Head, deletion: Head, changes: Changes, has_two_sour
     if changes.is_new(deletion):
         # Everything that a run has happened before it, whatever the source's clock shows.
         is_bounded_by_run = deletion.is_undated and versions[0] >= changes.import_version
-        arrives_later = live not in changes.incoming and is_within(*versions, clock.max_error_us)
-        return is_bounded_by_run or arrives_later or changes.is_future(live)
+        if is_bounded_by_run or changes.is_future(live) or versions[0] < _FIRST_TIME < versions[1]:
+            return True
+        # Earlier releases stored only that the note has outlived some deletion.
+        is_history = live in changes.incoming and not changes.has_mark(ANY_DELETION)
+        if changes.is_new(live) or (is_history and any(not text for _, text in changes.history)):
+            return False
+        # The deletion arrives later than the note, and its version says otherwise.
+        is_quoted = deletion.text_digest == live.text_digest and versions[1].startswith(TIME_TYPE)
+        return is_within(*versions, clock.max_error_us) or (is_quoted and clock.max_error_us > 0)
     texts = (changes.list_former_texts() | {deletion.text_digest}) - {changes.empty_text, b""}
     if texts and live.text_digest not in texts:
         return False
@@ -267,7 +292,8 @@ def _may_be_correction(live: Head, deletion: Head, changes: Changes) -> bool:
         return deletion.patient not in (b"", live.patient) or any(
             head in changes.stored and head.text_digest == live.text_digest for head in others
         )
-    return bool(quotes_other_text or texts or others)
+    # The row that retracts a new note may have a placeholder for its text.
+    return bool(texts or others or (quotes_other_text and not changes.is_new(deletion)))
 
 
 def _is_later_file(change: Head, other: Head, changes: Changes) -> bool:

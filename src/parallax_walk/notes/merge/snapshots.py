@@ -25,6 +25,10 @@ def delete_absent_notes(tables: NoteTables, source_id: int) -> int:
         stored = read_heads(tables, key)
         heads = {head for head in stored if head.source_id != source_id}
         if len(key) == DIGEST_BYTES and not heads:
+            note = tables.find_note("id_digest = ?", key)
+            if note and _has_other_source(tables, note, source_id):
+                # It keeps its identifier and its head, so each snapshot considers it again.
+                continue
             # A later version follows this deletion, and the same version conflicts with it.
             latest = max(stored, key=lambda head: head.max_version)
             deletion = latest._replace(
@@ -35,11 +39,7 @@ def delete_absent_notes(tables: NoteTables, source_id: int) -> int:
             heads = {deletion}
             tables.execute("DELETE FROM resolutions WHERE key = ?", (key,))
             for note in tables.drain_notes("id_digest = ?", key):
-                if _has_other_source(tables, note, source_id):
-                    query = "UPDATE notes SET id_digest = NULL WHERE note_id = ?"
-                    tables.execute(query, (note.note_id,))
-                else:
-                    tables.retire_note(note)
+                tables.retire_note(note)
         write_heads(tables, key, heads, stored - heads)
         if len(key) > DIGEST_BYTES:
             _delete_text(tables, key[:DIGEST_BYTES], key[DIGEST_BYTES:])

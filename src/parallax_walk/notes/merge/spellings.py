@@ -7,31 +7,47 @@ from parallax_walk.notes.contract import SourceKind
 from parallax_walk.notes.digests import DIGEST_BYTES, PATIENT_ID_KIND
 from parallax_walk.notes.identifiers import add_prefix, normalize_text
 from parallax_walk.notes.merge.patients import Cause, Patients
-from parallax_walk.notes.number_formats import list_formatted_spellings, split_format
+from parallax_walk.notes.number_formats import list_other_spellings, split_format, strip_punctuation
 from parallax_walk.notes.store.sources import Source
+from parallax_walk.notes.store.tables import NoteTables
 from parallax_walk.notes.withdrawals.entries import Kind, format_entry_test
 
-_FORMATTED_SETTING = "has_formatted_numbers"
 # An export formats a whole column.
 _MAX_SAMPLE_COUNT = 1000
-_SELECT_KNOWN_SPELLINGS = f"""
-SELECT patient, other FROM spellings WHERE other IN (SELECT digest FROM units)
-    OR {format_entry_test(Kind.PATIENT, "other")}"""
-
-
-def list_other_spellings(identifier: str) -> list[str]:
-    plain = split_format(identifier)[2]
-    spellings = {plain, *list_formatted_spellings(plain)}
-    return sorted(spellings - {normalize_text(identifier)})
+# Each two known numbers with one plain spelling, and whether they differ in punctuation.
+_SELECT_TWINS = f"""
+SELECT patient, plain, is_punctuated FROM spellings
+WHERE plain IN (SELECT digest FROM units) OR {format_entry_test(Kind.PATIENT, "plain")}
+UNION ALL SELECT first.patient, second.patient, max(first.is_punctuated, second.is_punctuated)
+FROM spellings AS first JOIN spellings AS second USING (plain)
+WHERE first.patient < second.patient"""
 
 
 def pair_requested_numbers(patients: Patients, patient_ids: list[str]) -> None:
     """Make a removal ask about the notes that are stored under another spelling."""
-    digest_number = patients.tables.key.digest_patient_id
+    tables, digest_number = patients.tables, patients.tables.key.digest_patient_id
     for patient_id in patient_ids:
-        for other in map(digest_number, list_other_spellings(patient_id)):
-            if patients.tables.find_unit("digest = ?", other):
-                patients.add_pair(digest_number(patient_id), other, Cause.SPELLING)
+        _record_spelling(tables, patient_id, number := digest_number(patient_id))
+        for other in _digest_other_spellings(tables, patient_id):
+            if tables.find_unit("digest = ?", other):
+                patients.add_pair(number, other, Cause.SPELLING)
+    numbers = set(map(digest_number, patient_ids))
+    for patient, other, _ in tables.execute(_SELECT_TWINS).fetchall() if numbers else ():
+        if patient in numbers or other in numbers:
+            patients.add_pair(patient, other, Cause.SPELLING)
+
+
+def _record_spelling(tables: NoteTables, patient_id: str, number: bytes) -> None:
+    text = split_format(patient_id)[2]
+    if (plain := strip_punctuation(text)) != normalize_text(patient_id):
+        values = (tables.key.digest_patient_id(plain), number, plain != text)
+        tables.execute("INSERT OR IGNORE INTO spellings VALUES (?, ?, ?)", values)
+
+
+def _digest_other_spellings(tables: NoteTables, patient_id: str) -> list[bytes]:
+    """The table `spellings` lacks the numbers of earlier releases and of other directories."""
+    data = tables.key.digest_identifiers(PATIENT_ID_KIND, list_other_spellings(patient_id))
+    return [data[start : start + DIGEST_BYTES] for start in range(0, len(data), DIGEST_BYTES)]
 
 
 class SpellingFinder:
@@ -46,35 +62,31 @@ class SpellingFinder:
             if (contract := source.contract)
             and contract.kind == SourceKind.TABLE
             and not contract.number_formats
-            and (contract.has_role("patient") or contract.has_role("note_id"))
         }
         self._sample_counts = Counter[str]()
-        if self.unchecked_sources and self._tables.last_note_id:
-            self._tables.writer.write_setting(_FORMATTED_SETTING, 1)
-        self._has_formatted_numbers = bool(self._tables.writer.read_setting(_FORMATTED_SETTING))
         self._withdrawn_numbers = set(patients.withdrawals.list_values(Kind.PATIENT))
-        self._tables.execute("CREATE TEMPORARY TABLE spellings (patient, other)")
+        self._pairs: list[tuple[bytes, bytes]] = []
 
-    def add_number(self, patient_id: str, digest: bytes, is_new: bool) -> None:
-        checks_store = is_new and self._has_formatted_numbers
-        if not patient_id.isalnum() and split_format(patient_id)[2] != normalize_text(patient_id):
-            self._tables.writer.write_setting(_FORMATTED_SETTING, 1)
-            checks_store = True
-        if not (checks_store or (is_new and self._withdrawn_numbers)):
-            return
-        data = self._tables.key.digest_identifiers(
-            PATIENT_ID_KIND, list_other_spellings(patient_id)
-        )
-        others = (data[start : start + DIGEST_BYTES] for start in range(0, len(data), DIGEST_BYTES))
-        rows = [
-            (digest, item) for item in others if checks_store or item in self._withdrawn_numbers
-        ]
-        self._tables.writer.execute_many("INSERT INTO spellings VALUES (?, ?)", rows)
+    def add_number(self, patient_id: str, number: bytes, is_new: bool) -> None:
+        if not patient_id.isalnum():
+            _record_spelling(self._tables, patient_id, number)
+        if is_new and self._withdrawn_numbers:
+            others = _digest_other_spellings(self._tables, patient_id)
+            self._pairs += ((number, item) for item in self._withdrawn_numbers.intersection(others))
 
-    def check_key(self, change: Change) -> None:
+    def check_change(self, change: Change) -> None:
         """Call it for the changes of `unchecked_sources`."""
         self._sample_counts[change.source] += 1
-        if not change.key or self._sample_counts[change.source] > _MAX_SAMPLE_COUNT:
+        if self._sample_counts[change.source] > _MAX_SAMPLE_COUNT:
+            return
+        for other in (
+            _digest_other_spellings(self._tables, change.patient) if change.patient else ()
+        ):
+            if self._tables.find_unit("digest = ?", other):
+                self._pairs.append(
+                    (self._tables.key.digest_patient_id(change.patient or ""), other)
+                )
+        if not change.key:
             return
         prefix, note_id = getattr(change.key, "prefix", ""), change.key
         if prefix:
@@ -90,10 +102,24 @@ class SpellingFinder:
     def add_pairs(self) -> None:
         """Call it once the table `staged` is complete."""
         execute = self._tables.execute
-        if pairs := execute(_SELECT_KNOWN_SPELLINGS).fetchall():
-            row_ids = dict(execute("SELECT patient, min(row_id) FROM staged GROUP BY 1"))
-            for patient, other in pairs:
-                self._patients.add_pair(patient, other, Cause.SPELLING, row_ids.get(patient, 0))
+        if not ((twins := execute(_SELECT_TWINS).fetchall()) or self._pairs):
+            return
+        row_ids = dict(execute("SELECT patient, min(row_id) FROM staged GROUP BY 1"))
+        twins = [twin for twin in twins if twin[0] in row_ids or twin[1] in row_ids]
+        # A suffix, as in 1234-5, may equal another number by chance, but not for most numbers.
+        punctuated = execute("SELECT patient FROM spellings WHERE is_punctuated")
+        staged_count = sum(number in row_ids for (number,) in punctuated)
+        twin_count = sum(
+            is_punctuated and patient in row_ids for patient, _, is_punctuated in twins
+        )
+        is_reformatted = 2 * twin_count > staged_count > 0
+        for patient, other, is_punctuated in twins:
+            is_withdrawn = not self._withdrawn_numbers.isdisjoint((patient, other))
+            if is_withdrawn or is_reformatted or not is_punctuated:
+                self._pairs.append((patient, other))
+        for patient, other in self._pairs:
+            row_id = row_ids.get(patient) or row_ids.get(other, 0)
+            self._patients.add_pair(patient, other, Cause.SPELLING, row_id)
 
     def _has_key(self, note_id: str) -> bool:
         digest = self._tables.key.digest_note_id(note_id)

@@ -38,6 +38,7 @@ _TABLES = (
         min_version, max_version, source_id, text_split, file_index, position, text_value,
         id_digest AS (iif(length(key) = {DIGEST_BYTES}, key, NULL)))""",
     "draft_keys (key PRIMARY KEY) WITHOUT ROWID",
+    "draft_lines (key, version, number, PRIMARY KEY (key, version, number)) WITHOUT ROWID",
     "staged_texts (row_id INTEGER PRIMARY KEY, text)",
 )
 HEAD_COLUMNS = "key, patient, text_digest, action, min_version, max_version, source_id"
@@ -98,12 +99,17 @@ class Stage:
             if record.action is draft_action:
                 digest = self.tables.key.digest_note_id(record.key or "")
                 self.tables.execute("INSERT OR IGNORE INTO draft_keys VALUES (?)", (digest,))
-                self._has_drafts = True
+                if record.line_number is not None:
+                    values = (digest, record.min_version, record.line_number)
+                    self.tables.execute(
+                        "INSERT OR IGNORE INTO draft_lines VALUES (?, ?, ?)", values
+                    )
+                    self._has_drafts = True
                 continue
             if record.line_ends and record.text and self._has_drafts:
                 append_stored_lines(self.tables, record)
             if record.source in self.spellings.unchecked_sources:
-                self.spellings.check_key(record)
+                self.spellings.check_change(record)
             if record.text_without_input:
                 add_dropped_input(self.patients.withdrawals, record)
             if restores_withdrawn and record.action in LIVE_ACTIONS:

@@ -26,7 +26,7 @@ _INSERT_UNIT = "INSERT INTO units VALUES (?, ?, ?, ?, ?, ?, NULL, 0, ?)"
 _INSERT_NOTE = "INSERT INTO notes VALUES (?, ?, ?, ?, ?, ?, NULL, NULL)"
 _COPIED_TABLES = (
     *("withdrawal_entries", "sources", "heads", "history", "resolutions", "links", "pairs"),
-    *("imports", "origins", "marks", *version_4.EARLIER_TABLES),
+    *("imports", "origins", "marks", "spellings", "disputes", *version_4.EARLIER_TABLES),
 )
 # A new directory keeps the split and the patient of each note of the previous one, but no note.
 _FORGET_NOTES = (
@@ -46,8 +46,7 @@ _FORGET_NOTES = (
     SELECT key, patient, text_digest FROM heads WHERE action IN {LIVE_ACTIONS}""",
     f"DELETE FROM heads WHERE action IN {LIVE_ACTIONS}",
     "DELETE FROM notes",
-    "DELETE FROM settings WHERE name NOT LIKE 'earlier%' AND name NOT IN "
-    "('last_version_3_unit_id', 'has_formatted_numbers')",
+    "DELETE FROM settings WHERE name NOT LIKE 'earlier%' AND name != 'last_version_3_unit_id'",
 )
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from parallax_walk.notes.contract import Contract, FileOptions, Quoting
+from parallax_walk.notes.contract import Contract, FileOptions, Quoting, SourceFormat
 from parallax_walk.notes.readers.options import ReadOptions
 from parallax_walk.notes.readers.rows import SourceFileError
 from parallax_walk.notes.readers.sources import OTHER_SOURCE_REMEDY
@@ -41,5 +41,6 @@ def check_quoting(options: ReadOptions, suffix: str, stored: Contract) -> None:
         )
 
 
-def extract_file_options(options: ReadOptions) -> FileOptions:
-    return FileOptions(*(getattr(options, name) for name in FileOptions.__struct_fields__))
+def extract_file_options(options: ReadOptions, source_format: SourceFormat | None) -> FileOptions:
+    values = (options.separator, options.quoting, options.header_line, options.encoding)
+    return FileOptions(source_format, *values)

@@ -22,11 +22,13 @@ from parallax_walk.notes.readers.file_options import (
 )
 from parallax_walk.notes.readers.json_document import read_json_document
 from parallax_walk.notes.readers.json_lines import JsonRow, read_json_lines
+from parallax_walk.notes.readers.options import ReadOptions
 from parallax_walk.notes.readers.rows import SourceFileError
 from parallax_walk.notes.readers.sources import RunSources, SourceFile
-from parallax_walk.notes.readers.text_file import read_text_file
+from parallax_walk.notes.readers.text_file import has_rows, read_text_file
 
 CHUNK_BYTES = 1024 * 1024
+_MAX_SUFFIX_LENGTH = 9
 # Hidden entries, and what file managers, Office and Spark leave beside the data.
 IGNORED_NAME = re.compile(
     r"\..*|~\$.*|(eh)?thumbs\.db|desktop\.ini|__macosx|@eadir|.*:zone\.identifier"
@@ -109,29 +111,16 @@ def open_source_file(path: Path) -> IO[bytes]:
 
 def read_source(path: Path, file: IO[bytes], sources: RunSources) -> Iterator[JsonRow]:
     """Read `file`, which was opened from `path`."""
-    name, contracts = path.name.lower(), sources.list_candidates()
-    # Another suffix may be a date or an identifier.
-    if (suffix := Path(name.removesuffix(".gz")).suffix) not in SUFFIX_FORMATS:
-        suffix = "other"
-    options = add_stored_options(sources.options, suffix, contracts)
-    source_format = options.source_format or SUFFIX_FORMATS.get(suffix)
-    if source_format is None:
-        raise SourceFileError(
-            f"the suffix is not one of {', '.join(SUFFIX_FORMATS)}; name the format with --format"
-        )
-    for contract in contracts if source_format == SourceFormat.CSV else ():
-        if contract.kind == SourceKind.TABLE:
-            check_quoting(options, suffix, contract)
-    # For a .txt file, --format text only answers whether this one is a table.
-    stored_format = None if source_format == SUFFIX_FORMATS.get(suffix) else source_format
-    file_options = extract_file_options(dataclasses.replace(options, source_format=stored_format))
-    sources.current_file = (suffix, file_options)
+    name = path.name.lower()
+    # The contract has the suffix, whose digits may be a date or an identifier.
+    suffix = re.sub(r"\d+", "#", Path(name.removesuffix(".gz")).suffix)
+    suffix = suffix.encode(errors="replace").decode()[:_MAX_SUFFIX_LENGTH]
     matches = filter(None, map(_PARTITION.fullmatch, path.parent.parts))
     partitions = {unquote(match[1]): unquote(match[2]) for match in matches}
     stream = cast(IO[bytes], gzip.GzipFile(fileobj=file)) if name.endswith(".gz") else file
+    options = add_stored_options(sources.options, suffix, sources.list_candidates())
     try:
-        if source_format != SourceFormat.PARQUET:
-            check_encoding(stream, options.codec)
+        options, source_format = _select_options(stream, suffix, options, sources)
         yield from get_reader(source_format)(stream, SourceFile(sources, options, partitions))
     # The messages of these exceptions can quote the file, so they are replaced.
     except (gzip.BadGzipFile, EOFError, zlib.error):
@@ -140,20 +129,49 @@ def read_source(path: Path, file: IO[bytes], sources: RunSources) -> Iterator[Js
         raise SourceFileError(f"not valid {options.codec}; check --encoding") from None
 
 
-def check_encoding(stream: IO[bytes], encoding: str) -> None:
-    """Refuse a UTF-8 file that `encoding`, meant for other files of the run, would garble."""
+def _select_options(
+    stream: IO[bytes], suffix: str, options: ReadOptions, sources: RunSources
+) -> tuple[ReadOptions, SourceFormat]:
+    """`options` include the stored ones, which apply to no letter and garble no UTF-8 file."""
+    given, suffix_format = sources.options, SUFFIX_FORMATS.get(suffix)
+    tables = [item for item in sources.list_candidates() if item.kind == SourceKind.TABLE]
+    is_format_stored = options.source_format and not given.source_format
+    if (
+        is_format_stored
+        and suffix_format == SourceFormat.TEXT
+        and not has_rows(stream, options, tables)
+    ):
+        options = given
+    if (source_format := options.source_format or suffix_format) is None:
+        raise SourceFileError(
+            f"the suffix is not one of {', '.join(SUFFIX_FORMATS)}; name the format with --format"
+        )
+    for contract in tables if source_format == SourceFormat.CSV else ():
+        check_quoting(options, suffix, contract)
+    # Every file can be read as a text, so that answer must not cover a later one.
+    stored_format = None if source_format in (suffix_format, SourceFormat.TEXT) else source_format
+    sources.current_file = (suffix, extract_file_options(options, stored_format))
+    if source_format != SourceFormat.PARQUET and _is_garbled(stream, options.codec):
+        if given.encoding:
+            raise SourceFileError(
+                f"the file is UTF-8, not {given.encoding}; import it in a separate run without "
+                "--encoding"
+            )
+        options = dataclasses.replace(options, encoding=None)
+    return options, source_format
+
+
+def _is_garbled(stream: IO[bytes], encoding: str) -> bool:
+    """Whether `encoding`, which is meant for other files, would garble a UTF-8 file."""
     if codecs.lookup(encoding).name.startswith("utf-8"):
-        return
+        return False
     chunks = iter(lambda: stream.read(CHUNK_BYTES), b"")
     try:
         is_utf8 = sum(not text.isascii() for text in codecs.iterdecode(chunks, "utf-8")) > 0
     except UnicodeDecodeError:
         is_utf8 = False
-    if is_utf8:
-        raise SourceFileError(
-            f"the file is UTF-8, not {encoding}; import it in a separate run with --encoding utf-8"
-        )
     stream.seek(0)
+    return is_utf8
 
 
 def get_reader(source_format: SourceFormat) -> Callable[[IO[bytes], SourceFile], Iterator[JsonRow]]:

@@ -66,6 +66,7 @@ class LineTable:
                     _, file, row = lines[0]
                     texts = list({number: str(other.note) for number, _, other in lines}.values())
                     row.note, row.line_ends = "\n".join(texts), _count_line_ends(texts)
+                    row.line_number = lines[-1].number
                     yield file, row
 
 

@@ -117,7 +117,7 @@ class SourceReader:
     ) -> Iterator[tuple[str, SourceNote | BadRow | Link]]:
         for file, row in self._read_files():
             if isinstance(row, SourceNote):
-                if row.line_number is None:
+                if row.line_number is None or row.action is None:
                     yield file, row
                 else:
                     self.report.joined_row_count += 1
@@ -274,7 +274,9 @@ class SourceReader:
             change.earlier_text = encode_note(row.earlier_note)
         if text and row.note_without_input:
             change.text_without_input = encode_note(row.note_without_input)
-        change.is_unterminated, change.line_ends = row.is_unterminated, row.line_ends
+        change.is_unterminated = row.is_unterminated
+        if row.line_number is not None:
+            change.line_ends, change.line_number = row.line_ends, row.line_number
         return change
 
     def _count_note(self, file: str, row: SourceNote) -> None:

@@ -15,7 +15,7 @@ from parallax_walk.notes.contract import (
     Zones,
     fold_name,
 )
-from parallax_walk.notes.number_formats import PLAIN, is_punctuated_number, split_format
+from parallax_walk.notes.number_formats import PLAIN, is_decimal_fraction, split_format
 from parallax_walk.notes.readers.options import ReadOptions
 from parallax_walk.notes.readers.rows import SourceFileError
 from parallax_walk.notes.readers.versions import has_time_zone
@@ -68,8 +68,10 @@ class Source:
         if (role in self._plain_roles and identifier.isalnum()) or self.options.is_removal:
             return True
         wrapper, separator, plain = split_format(identifier)
-        if role == "patient" and is_punctuated_number(plain):
-            separator = "punctuation"
+        if is_decimal_fraction(plain):
+            self.contract.properties[f"{role} fractions"] = "present"
+        if separator == "period" and identifier.count(".") == 1:
+            separator = None if f"{role} fractions" in self.contract.properties else separator
         for name, value in ((f"{role} wrapper", wrapper), (f"{role} separator", separator)):
             formats = self.contract.number_formats.get(name, set())
             if value and value not in formats:

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from typing import IO
 
 from parallax_walk.notes.contract import Contract, SourceKind
+from parallax_walk.notes.readers.cleaning import normalize_line_endings
 from parallax_walk.notes.readers.header import (
     MAX_HEADER_LINE_NUMBER,
     SEPARATORS,
@@ -42,6 +43,18 @@ def read_text_file(stream: IO[bytes], file: SourceFile) -> Iterator[Row]:
                 "to read a note from each row, or --format text if it is one note"
             )
     yield SourceNote("line 1", file.sources.open_source(SourceKind.TEXT).name, text)
+
+
+def has_rows(stream: IO[bytes], options: ReadOptions, contracts: Sequence[Contract]) -> bool:
+    """Whether the file is empty, is JSON, or has the header of one of the `contracts`."""
+    start = stream.read(_INSPECTED_CHARACTERS).decode(options.codec, "replace")
+    stream.seek(0)
+    lines = normalize_line_endings(start).splitlines(keepends=True)
+    return bool(
+        not start.strip("[] \r\n")
+        or _JSON_START.match(start)
+        or any(find_header(lines, contract, options) for contract in contracts)
+    )
 
 
 def _is_table(lines: Sequence[str], options: ReadOptions) -> bool:

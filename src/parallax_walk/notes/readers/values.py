@@ -1,5 +1,6 @@
 """Builds a note and its identifiers from the values of one row."""
 
+import contextlib
 import re
 from collections.abc import Sequence
 from decimal import Decimal
@@ -59,11 +60,25 @@ def read_values(
         status = None if layout.status is None else values[layout.status]
         row.action = read_action(position, status, source)
         if row.action is None:
+            if layout.line is not None:
+                _read_draft_line(row, values, layout, source)
             return row
     problem = _read_cells(row, values, layout, source)
     if problem and row.note_id and columns.get("line"):
         return problem._replace(incomplete_note_ids=(row.note_id,))
     return problem or row
+
+
+def _read_draft_line(
+    row: SourceNote, values: Sequence[Any], layout: Layout, source: Source
+) -> None:
+    """A draft needs no valid cell, and adds nothing to the contract."""
+    if match := _LINE_NUMBER.fullmatch(read_identifier(_get_value(values, layout.line)) or ""):
+        row.line_number = int(match[1])
+    if (version := _get_value(values, layout.version)) is not None:
+        with contextlib.suppress(ValueError):
+            text = _format_value(version).strip()
+            row.interval = parse_version(text, source.contract.version_format)
 
 
 def _read_cells(

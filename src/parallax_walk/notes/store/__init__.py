@@ -8,7 +8,7 @@ from typing import Any
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.corpus import SPLITS, Corpus, Split
 from parallax_walk.notes.note import Note, decode_note, decode_note_start
-from parallax_walk.notes.store.database import DATABASE_NAME, NotesDatabase
+from parallax_walk.notes.store.database import DATABASE_NAME, SELECT_DISPUTED_NOTES, NotesDatabase
 from parallax_walk.notes.store.writer import hold_directory_lock
 
 # The start of a condition on the number of a note or a unit within each split.
@@ -89,10 +89,10 @@ class NoteStore(NotesDatabase, Corpus):
 
     def count_disputed_notes(self) -> int:
         """Count the other withheld notes that a refused import may retract."""
-        if not self.read_integer("SELECT 1 FROM sqlite_master WHERE name = 'disputed_notes'"):
+        if not self.read_integer("SELECT 1 FROM sqlite_master WHERE name = 'disputes'"):
             return 0
         return self.read_integer(
-            """SELECT count(*) FROM disputed_notes CROSS JOIN notes USING (note_id)
+            f"""SELECT count(*) FROM ({SELECT_DISPUTED_NOTES}) CROSS JOIN notes USING (note_id)
             WHERE number IS NULL AND unit_id NOT IN suspended_units"""
         )
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from parallax_walk.errors import ConfigurationError, StorageError
-from parallax_walk.notes.digests import DigestKey, load_digest_key
+from parallax_walk.notes.digests import DIGEST_BYTES, DigestKey, load_digest_key
 from parallax_walk.notes.store.log_revisions import check_revision
 
 DATABASE_NAME = "notes.sqlite"
@@ -65,9 +65,19 @@ OPTIONAL_SCHEMA = (
     # The `line_ends` of each text that was joined from several rows.
     """CREATE TABLE IF NOT EXISTS line_ends (
         key BLOB, text_digest BLOB, ends BLOB, PRIMARY KEY (key, text_digest)) WITHOUT ROWID""",
-    # The notes that a refused run may retract. They are withheld.
-    "CREATE TABLE IF NOT EXISTS disputed_notes (note_id INTEGER PRIMARY KEY, key BLOB NOT NULL)",
+    # The plain spelling of each record number that has a format, such as thousands separators.
+    """CREATE TABLE IF NOT EXISTS spellings (plain BLOB, patient BLOB, is_punctuated INTEGER,
+        PRIMARY KEY (plain, patient)) WITHOUT ROWID""",
+    # A refused run's retraction of `key` may concern the note with `note_key`, which is withheld.
+    # That is its `id_digest`, or its `text_digest` and then any `patient`.
+    """CREATE TABLE IF NOT EXISTS disputes (
+        note_key BLOB, key BLOB, PRIMARY KEY (note_key, key)) WITHOUT ROWID""",
 )
+SELECT_DISPUTED_NOTES = f"""
+SELECT note_id FROM disputes CROSS JOIN notes ON id_digest = note_key
+UNION SELECT note_id FROM disputes CROSS JOIN notes
+ON text_digest = substr(note_key, 1, {DIGEST_BYTES})
+    AND CAST(text_digest || patient AS BLOB) = note_key"""
 SCHEMA = (
     "CREATE TABLE IF NOT EXISTS digest_key (fingerprint BLOB NOT NULL)",
     "CREATE TABLE settings (name TEXT PRIMARY KEY, value) WITHOUT ROWID",

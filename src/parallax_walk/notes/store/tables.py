@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from parallax_walk.notes.digests import DigestKey
-from parallax_walk.notes.store.database import NUMBER_INDICES
+from parallax_walk.notes.store.database import NUMBER_INDICES, SELECT_DISPUTED_NOTES
 from parallax_walk.notes.store.writer import StoreWriter
 
 # Conditions on a row of `notes`. The first takes the digests of a text and of a unit.
@@ -169,9 +169,9 @@ class NoteTables:
         """Number the pending notes, in the order of their units. Return how many are withheld."""
         self.mark_added_notes()
         self.execute(
-            """CREATE TEMPORARY TABLE placed AS
+            f"""CREATE TEMPORARY TABLE placed AS
             SELECT unit_id, note_id, units.is_held_out, unit_id NOT IN suspended_units
-                AND note_id NOT IN (SELECT note_id FROM disputed_notes)
+                AND note_id NOT IN ({SELECT_DISPUTED_NOTES})
                 AND notes.is_held_out IS NOT 1 - units.is_held_out AS is_used
             FROM pending CROSS JOIN notes USING (note_id) CROSS JOIN units USING (unit_id)"""
         )
