@@ -283,8 +283,10 @@ def _check_disk(config: NodeConfig, manifest: Manifest) -> str:
     _check_access([*directory.glob(f"{BLOB_DIRECTORY_NAME}/*")], os.R_OK)
     _check_access(list_last_run_paths(config, manifest.genesis.hash), os.R_OK)
     adapter_count = _MIN_FREE_ADAPTER_COUNT + config.retained_version_count
-    adapter_count += MAX_LEASE_COUNT + len(manifest.retained_versions)
-    required_bytes = _MIN_FREE_BYTES + adapter_count * 4 * manifest.model.parameter_count
+    adapter_count += len(manifest.retained_versions)
+    # A weight takes at most 4 bytes. Pins rarely reach their limit, so they count the usual 1.
+    bytes_per_weight = 4 * adapter_count + MAX_LEASE_COUNT
+    required_bytes = _MIN_FREE_BYTES + bytes_per_weight * manifest.model.parameter_count
     free_bytes = shutil.disk_usage(existing).free
     detail = f"{free_bytes / 1e9:.1f} GB free for {directory}"
     if free_bytes < required_bytes:
