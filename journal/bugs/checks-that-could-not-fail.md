@@ -20,9 +20,10 @@
 
 Limits that had been relaxed are back, and those that the engine misses are expected failures: a congested link advertised within 45 s, a slow relay avoided within 10 s,
 three versions a minute and a witnessed step in each window with a slow disk, the turns of a site that runs half of the time, forged claims, cryptographic hashes of versions,
-and a receiver's disk alone above 16 members. Their other assertions still run, on several seeds.
+a receiver's disk alone above 16 members, and a recent version at noisy sites in 90% of the runs. Their other assertions still run, on several seeds.
 
 **Errors of the new checks.** The copy checker first knew only the weights of chosen records, and missed a chain of diffs through an abandoned one. The history counted every slot as lost
-if a recovery resumed from beyond its parent.
+if a recovery resumed from beyond its parent. The rule for up to 16 members applied to a save that was decided 1 ms before a removal arrived. And 60 s without an update
+was too short for two hung trainers under the default deadline of 30 s, which no earlier schedule had.
 
 **Tests.** `tests/simulator/test_copy_checker.py`, `test_exclusions.py`, `test_slowness_checker.py` and `test_liveness_checker.py`.

@@ -8,6 +8,7 @@ import pytest
 from benchmarks.learning.publication_rates import Damage, Sites, is_damage_served
 from parallax_walk.engine.versions.explanations import explain_publication
 from tests.evaluation.consortium_model import ACCOUNTANT, ConsortiumModel
+from tests.simulator.known_violations import check_known_bug, expect_failure
 
 LIMIT, SEEDS = 0.2, range(20)
 # Thirty days at one visit every 10 s.
@@ -53,14 +54,22 @@ def test_errors_cover_the_choice_of_sites_and_best_ignores_noise(site_count, is_
     assert published_count >= 140 and coverage >= 0.9 and baseline_count <= 5
 
 
-@pytest.mark.parametrize("has_examples", [False, True])
+OLD_VERSIONS = expect_failure("noisy sites keep an early version of a converged model")
+
+
 @pytest.mark.parametrize(
-    ("site_count", "unit_count", "seed_count"), [(3, 10, 100), (7, 200, 500), (7, 2000, 200)]
+    ("site_count", "unit_count", "seed_count", "has_examples"),
+    [
+        *[(3, 10, 100, has_examples) for has_examples in (False, True)],
+        pytest.param(7, 200, 500, False, marks=OLD_VERSIONS),
+        (7, 200, 500, True),
+        *[(7, 2000, 200, has_examples) for has_examples in (False, True)],
+    ],
 )
 def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
     site_count, unit_count, seed_count, has_examples
 ):
-    is_recent, is_last_within_limit = [], []
+    is_recent, is_recent_or_as_good, is_last_within_limit = [], [], []
     for seed in range(seed_count):
         model = ConsortiumModel(site_count, unit_count, True, has_examples, seed=seed)
         step = age_budgets(model, 3.0)
@@ -72,7 +81,8 @@ def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
         last_step = model.published[-1].step
         # Noisy sites hold plain text that has not improved. That must not cost readers any loss.
         is_as_good = unit_count == 200 and not has_examples and model.losses[last_step].mean() <= 3
-        is_recent.append(last_step > LAST_STEP / 3 or is_as_good)
+        is_recent.append(last_step > LAST_STEP / 3)
+        is_recent_or_as_good.append(is_recent[-1] or is_as_good)
         if seed >= 100:
             continue
         for index in range(1, 61):
@@ -82,8 +92,9 @@ def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
         last, best = (model.losses[v.step].mean() for v in (model.published[-1], model.review.best))
         is_last_within_limit.append(last <= best + LIMIT)
         assert "is not published" in explain_publication(model.manifest, model.record)
-    assert unit_count == 10 or np.mean(is_recent) >= 0.9
+    assert unit_count == 10 or np.mean(is_recent_or_as_good) >= 0.9
     assert np.mean(is_last_within_limit) >= 0.97
+    check_known_bug(unit_count == 10 or np.mean(is_recent) >= 0.9, np.mean(is_recent))
 
 
 def test_small_sites_get_versions_by_distance_and_spend_only_when_the_model_has_moved():

@@ -74,6 +74,8 @@ class CopyChecker:
         self._check_kept_diffs(machine, files)
         has_diff = get_diff_hash(record) is not None
         if not self._find_newest_copy(files, record):
+            # A process can install a removal between its decision and the event.
+            member_count = max(member_count, len(self._list_members(record)))
             if not (has_diff and record.weights_hash in dict(files)):
                 raise ViolationError(f"P2: site {site} saved slot {record.slot} without its file")
             if member_count <= MAX_FULL_LOG_MEMBER_COUNT:

@@ -2,6 +2,7 @@
 
 import math
 from functools import partial
+from itertools import takewhile
 from statistics import median
 
 from parallax_walk.admin.audit import audit_rows
@@ -35,6 +36,7 @@ SETTLING_S = 20.0
 # For an update of every healthy site, beside three rounds: the longest exclusion on a slow clock.
 UPDATE_TIMEOUT_S = 1000.0
 BASELINE_UPDATE_COUNT = 10
+MAX_UNREPORTED_SKIP_COUNT = 4
 READ_SITE_COUNT = 4
 
 
@@ -130,12 +132,15 @@ def _get_max_wait_updates(simulation: Simulation, sites: list[int], start_slot: 
 
 
 def _get_stall_timeout_s(simulation: Simulation, sites: list[int]) -> float:
-    """Each hung trainer may hold the token twice, provided that all `sites` report the skips."""
+    """Each hung trainer may hold the token twice, if all `sites` report more than a few skips."""
+    deadline_s = simulation.manifest.walk.visit_deadline_s
+    hung_sites = {machine.site for machine in simulation.machines if machine.is_trainer_hung}
     pauses = [get_pause(simulation.hosts[site].engine) for site in sites]
-    if not all(pause and pause.cause is PauseCause.SKIPPED_VISITS for pause in pauses):
-        return STALL_TIMEOUT_S
-    hung_count = sum(machine.is_trainer_hung for machine in simulation.machines)
-    return STALL_TIMEOUT_S + 2 * hung_count * simulation.manifest.walk.visit_deadline_s
+    if all(pause and pause.cause is PauseCause.SKIPPED_VISITS for pause in pauses):
+        return STALL_TIMEOUT_S + 2 * len(hung_sites) * deadline_s
+    records = takewhile(lambda record: not record.visit, reversed(simulation.checker.chosen))
+    skip_count = sum(record.kind is Kind.SKIP and record.author in hung_sites for record in records)
+    return max(STALL_TIMEOUT_S, (min(skip_count, MAX_UNREPORTED_SKIP_COUNT) + 2) * deadline_s)
 
 
 def _audit_site(simulation: Simulation, site: int) -> None:
