@@ -49,6 +49,14 @@ A coordinator of 0.6.0 keeps its old rule, so the promise holds once all accepto
 `models/diff_backups.pml` now wipes, restores and removes disks outside the log, and lets the coordinator notice that late. The old model ran out of memory with two sites and two records.
 Late receipts only allow fewer rounds, so the new one has none, and it bounds the number of files. Two sites, three records and two losses take 6 million states. Each of its 13 mutants fails.
 
+## Tests that changed
+
+- Two tests dropped all receipts and expected receivers to download weights. Now nothing is witnessed without a receipt: one asserts that, and the other drops the keepers' replies instead.
+  It waits for the first download, which came 0.5 s after its fixed window, and counts the downloads of one more second.
+- Three tests of rotations named the tracker's old method, expected a snapshot where a diff now closes the gap, or blocked the download that the first round after a replacement now needs.
+- `test_site_that_returns_shortly_before_its_turn_passes_at_once` failed with seed 0, because the new messages shifted the random delays. Its site must return while a round's last turns are planned,
+  which takes milliseconds. The setup now samples more often and repeats until that has happened. Its assertions are unchanged.
+
 ## Cost
 
 Simulated: 32 sites at depth 12 with visits of 2 s, links of 4 Mb/s, 100,000 parameters and no version, for 40 s. Each cell has seeds 0, 1 and 2.

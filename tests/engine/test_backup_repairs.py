@@ -6,11 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.engine.consensus.backup_tracker import BACKUP_SITE_COUNT
-from parallax_walk.engine.log.messages import BackupStored, WeightsBackupRequest
+from parallax_walk.engine.consensus.catalog import MAX_UNWRITTEN_COUNT
+from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.messages import WeightsRequest
 from parallax_walk.engine.visits import committee
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
+from parallax_walk.protocol.inventory import create_excluded_label
 from parallax_walk.storage.layout import parse_blob_name
+from tests.engine.test_diff_backups import list_diff_files
 from tests.engine.test_diff_log import Traffic, create_simulation, list_keepers
 
 # That of docs/protocol.md, for links on which a download takes no time.
@@ -131,6 +134,31 @@ def test_every_save_has_backups_although_these_are_slow(monkeypatch, is_rotating
         delay_backups(host.engine, 0.7)
     assert not list_unprotected_saves(simulation, 60)
     assert not is_rotating or any(record.closes_term for record in simulation.checker.chosen[-60:])
+
+
+def test_backup_that_took_long_to_store_is_kept():
+    simulation = create_simulation(17, depth=4)
+    site = simulation.list_others(list_keepers(simulation))[0]
+    engine, chosen = simulation.hosts[site].engine, simulation.checker.chosen
+    record = next(
+        x for x in reversed(chosen) if x.visit and site not in (x.author, x.next_holder.site)
+    )
+    request = DiffBackupRequest(chosen[record.slot - 1], record, record.hash)
+    engine._backup_writer._store_snapshot = lambda target, newest: None
+    delay_backups(engine, 2.5)
+    engine.context.network._dispatch(simulation.list_acceptors()[0], request)
+    # As many records pass meanwhile in a fast walk.
+    for index in range(MAX_UNWRITTEN_COUNT):
+        engine.replica.add_label(create_excluded_label(bytes([index])))
+    engine.diff_pool.add_diff(record.visit.diff_hash, find_diff(simulation, record))
+    assert simulation.loop.run_until(lambda: engine.weights.files.has_diff(record.weights_hash), 4)
+    simulation.loop.run_for(2.5)
+    assert engine.weights.files.has_diff(record.weights_hash)
+
+
+def find_diff(simulation, record):
+    disk, name = list_diff_files(simulation, record)[0]
+    return disk.blobs[name]
 
 
 def test_requests_go_beyond_the_nearest_sites_if_none_of_them_answers():

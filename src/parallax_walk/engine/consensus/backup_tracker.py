@@ -19,6 +19,7 @@ from parallax_walk.engine.log.diff_log import MAX_LAG_COUNT
 from parallax_walk.engine.log.diff_pool import DiffPool
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.log.recipients import has_full_log, has_log, is_outpaced, list_log_sites
+from parallax_walk.engine.weights.fetcher import ENCODED_BYTES_PER_S
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.protocol.backups import list_excluded_sites, needs_backups, trace_backups
 from parallax_walk.protocol.inputs import RecordBackup
@@ -29,6 +30,8 @@ from parallax_walk.protocol.state import Backup
 
 # The wait for a receipt, beside the time of the transfer. It doubles with each request.
 RECEIPT_TIMEOUT_S, MAX_BACKOFF_EXPONENT = 0.3, 4
+# The same for complete weights. Each further request takes an acceptor's compute thread.
+WEIGHTS_TIMEOUT_S = 1.0
 # After this long without a backup of one diff, a site stores complete weights instead.
 MAX_DIFF_WAIT_S = 3.0
 # The oldest updates without a backup for which requests are sent at a time.
@@ -190,8 +193,9 @@ class BackupTracker:
 
     def _request_weights(self, outside_sites: set[int]) -> None:
         context, now, count = self._context, self._context.get_time(), self._weights_request_count
-        download_s = context.snapshot_size / context.network.slowest_bytes_per_s
-        timeout_s = (RECEIPT_TIMEOUT_S + download_s) * 2 ** min(count, MAX_BACKOFF_EXPONENT)
+        size, rate = context.snapshot_size, context.network.slowest_bytes_per_s
+        timeout_s = WEIGHTS_TIMEOUT_S + 2 * (size / rate + size / ENCODED_BYTES_PER_S)
+        timeout_s *= 2 ** min(max(0, count - 1), MAX_BACKOFF_EXPONENT)
         if now - self._weights_requested_at >= timeout_s or self._weights_site not in outside_sites:
             self._weights_requested_at, self._weights_request_count = now, count + 1
             self._weights_site = site = self._choose_site(outside_sites, 0, count)

@@ -56,6 +56,8 @@ class BackupWriter:
         self._compaction_target = WeightTarget(context, weights, "compaction", LEDGER_PRIORITY - 1)
         # The records whose diffs are still to be stored, each with the end of its timeout.
         self._deadlines: dict[Record, float] = {}
+        # Those of them that a coordinator has asked for. They are committed.
+        self._requested_diffs: set[Record] = set()
         self._authored, self._saves = replica.state.authored, replica.state.pending_saves
         self._requested_until = self._compacted_at = -math.inf
         # The step that this site's next snapshot must include, if it has to store one.
@@ -84,12 +86,16 @@ class BackupWriter:
         for record, deadline in list(self._deadlines.items()):
             if self._log.is_logged(record):
                 del self._deadlines[record]
-                self._send_receipt(record, is_requested=record in self._requested_records)
+                self._send_receipt(record, is_requested=record in self._requested_diffs)
                 self._unconfirmed.append(record)
             elif now > deadline:
                 del self._deadlines[record]
             else:
+                # A file without a label is not kept, and the catalog forgets unused labels.
+                if record in self._requested_diffs:
+                    self._replica.add_label(create_label(record, record))
                 self._log.require_diff(record)
+        self._requested_diffs.intersection_update(self._deadlines)
         target = self._requested_target
         if target.committed and self._is_under_way(target.committed.anchor.weights_hash):
             self._requested_until = now + self._weights.get_stall_timeout_s()
@@ -240,7 +246,7 @@ class BackupWriter:
             self._requested_records.append(record)
         if parent is not None and record.parent_hash == parent.hash and self._add_record(record):
             self._log.observe_records([parent, record])
-            self._replica.add_label(create_label(record, record))
+            self._requested_diffs.add(record)
             self._context.request_poll()
 
     def _receive_weights_request(self, origin: int, request: WeightsBackupRequest) -> None:

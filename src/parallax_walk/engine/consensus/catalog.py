@@ -113,7 +113,7 @@ class WeightCatalog:
         unwritten = [
             item
             for item in self._labels
-            if item not in bases and item not in unsaved and not self._weights.is_queued(item)
+            if item not in bases and item not in unsaved and not self._is_being_written(item)
         ]
         # A log can lag behind its records.
         newest_step = max(
@@ -194,6 +194,10 @@ class WeightCatalog:
                 return
             if index < MAX_UNCONFIRMED_COUNT:
                 yield label.weights_hash
+
+    def _is_being_written(self, weights_hash: bytes) -> bool:
+        files = self._weights.files
+        return files.is_queued(weights_hash) or files.is_appending(weights_hash)
 
     def _is_confirmed(self, label: WeightLabel) -> bool:
         is_committed = label.provenance is Provenance.COMMITTED

@@ -119,7 +119,7 @@ class WeightFiles:
 
     def has_diff(self, weights_hash: bytes) -> bool:
         """Return whether this process has appended the diff, with or without its base."""
-        return weights_hash in self._appended
+        return weights_hash in self._appended and weights_hash not in self._unreadable_since
 
     def has_snapshot(self, weights_hash: bytes) -> bool:
         return weights_hash in self and self._bases[weights_hash] is None
