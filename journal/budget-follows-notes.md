@@ -47,6 +47,19 @@ default delta. A worker's charge stores only the orders in use, to keep its cost
 Two imports of one export into unrelated directories, for two nodes, share no file. They are indistinguishable from two hospitals, and
 a shared identifier of patients would itself be a leak. The same holds for a copy on another machine that predates every entry. The manual lists these cases.
 
+They were examined again in the round on bugs. In each, the second node's disk, its machine and its members can be bit for bit those of a
+history in which it is the only user of the notes, and must train:
+
+| Case | The history that looks the same |
+|---|---|
+| An import into an unrelated directory | The first import never happened. `data prepare` already takes the site's store, or one beside the output, as the predecessor. A registry of the machine would miss a container or another machine, and would need identifiers that are comparable without the directory's key |
+| A first start on an earlier copy | The original was never used |
+| A directory left behind after a move | A new enrolment there waits for the moved node, which never names it. It spends only after a declaration that this node has ended, which is the false handover below |
+| A consortium last run under 0.5.0 | That release wrote nothing into the notes, so the consortium never existed |
+| An old image after a handover | See "What has no fix" below |
+
+`test_unrelated_imports_of_one_export_share_the_budget` is marked as an expected failure.
+
 ## An image from before the second enrolment
 
 If such an image is restored and only the first enrolment runs again, the two can pass the budget together: 156% in one test.

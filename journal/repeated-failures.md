@@ -22,7 +22,7 @@ worker only after the charge is durable. A failed visit then shows only that it 
 A node that crashes in every handoff, or whose diff never arrives, has released its update, so the charge must stay. The same file counts charged visits at one data position, which
 only a commit advances. Three are immediate, because elections and manifests discard an update now and then. Further ones wait for 10 s times a power of 6.
 
-A factor of 2 would allow 24 visits in a year. The factor of 6 allows 8 in the first day and 12 in a year. A cap on the delay would make the cost linear again, so there is none, and the
-status names the file whose deletion ends the wait.
+A factor of 2 would allow 24 visits in a year. The factor of 6 allows 8 in the first day and 12 in a year. A cap on the delay makes the cost linear again, so at first there was none.
+A site whose fault was repaired then [stayed out for months](bugs/uncommitted-visits-stopped-a-site-for-months.md), and the delay now ends at 6 hours.
 
 The file is not synced. A power loss can forget one visit.

@@ -55,3 +55,7 @@ class MachineFaultError(WorkerError):
 
 class PrivacyBudgetError(WorkerError):
     """A release would exceed the site's differential privacy budget."""
+
+
+class UnknownSpendingError(PrivacyBudgetError):
+    """The spent budget is not confirmed, which can end without any change of the settings."""

@@ -5,12 +5,17 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError, StorageError
+from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
+from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.protocol.reservations import Reading
 from parallax_walk.storage import spending_file
+from parallax_walk.storage.layout import RestoreEvidence
 from parallax_walk.storage.spending_file import SPENDING_FILE_NAME, create_spending_file
 from parallax_walk.training.privacy import shared_spending
 from parallax_walk.training.privacy.accountant import create_filter
@@ -289,6 +294,41 @@ def test_second_enrolment_waits_until_the_first_consortium_has_witnessed_it(tmp_
     consortium.set_isolated([0], False)
     consortium.loop.run_for(15)
     assert charge_steps(second) == MAX_STEP_COUNT - 5
+
+
+def test_paused_consortium_records_a_second_enrolment(tmp_path, monkeypatch):
+    consortium, notes_directory = start_first_consortium(tmp_path, monkeypatch)
+    manifest = consortium.manifest
+    walk = replace(manifest.walk, paused=True)
+    consortium.sign_manifest(replace(manifest, serial=manifest.serial + 1, walk=walk))
+    consortium.install_newest_manifest(0)
+    consortium.loop.run_for(150)
+    share_spending(second := enrol_site(tmp_path / "second", notes_directory))
+    consortium.loop.run_for(15)
+    assert charge_steps(second) == MAX_STEP_COUNT - 5
+
+
+def test_enrolment_that_has_not_reached_its_members_stops_no_other(tmp_path, notes_directory):
+    first, second = (enrol_site(tmp_path / name, notes_directory) for name in ("first", "second"))
+    assert charge_steps(first, 2) == 2
+    exchange = BudgetExchange(second, Continuity.REBOOTED, RestoreEvidence.LOST_STATE, 1.0)
+    assert exchange.exchange_spending(ExchangeRequest(None, SETTINGS, b""), True).status.error
+    assert charge_steps(first, 2) == 2
+    exchange.exchange_spending(ExchangeRequest(Reading(None), SETTINGS, b""), True)
+    assert charge_steps(second) == 0
+    witness_enrolments(first, second)
+    assert charge_steps(second) == MAX_STEP_COUNT - 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two uses share no file")
+def test_unrelated_imports_of_one_export_share_the_budget(tmp_path, monkeypatch):
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "run"))
+    export, counts = encode_json_lines([{"mrn": "1", "text": "cough"}]), []
+    for name in ("first", "second"):
+        (tmp_path / name).mkdir()
+        run_prepare(tmp_path / name, "export.jsonl", export)
+        counts.append(charge_steps(enrol_site(tmp_path / name, tmp_path / name / "out")))
+    assert sum(counts) <= MAX_STEP_COUNT
 
 
 @pytest.mark.parametrize("is_declared", [False, True])

@@ -40,6 +40,13 @@ def test_worker_is_not_ready_from_a_spent_budget_until_the_limit_is_raised(fork_
             trainer.update_settings(replace(PRIVATE_SETTINGS, learning_rate=0.1))
             assert not trainer.is_ready
             assert "budget is spent" in trainer.error
+            # New patients arrive during a visit, whose refusal is then obsolete.
+            trainer.clear_refusal()
+            asyncio.get_running_loop().call_soon(trainer.clear_refusal)
+            for is_obsolete in (True, False):
+                with pytest.raises(WorkerError, match="budget is spent"):
+                    await train_once(trainer)
+                assert trainer.is_ready == is_obsolete
             raised = replace(PRIVATE_SETTINGS, privacy=replace(PRIVACY, epsilon=8))
             trainer.update_settings(raised)
             assert (trainer.is_ready, trainer.error) == (True, None)

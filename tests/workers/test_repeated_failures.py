@@ -2,6 +2,8 @@
 
 import contextlib
 import math
+from collections import Counter
+from itertools import pairwise
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -17,8 +19,10 @@ from parallax_walk.training.privacy.clipping import RowClipper
 from parallax_walk.training.replay import load_model
 from parallax_walk.workers.messages import Failed, Train, Trained
 from parallax_walk.workers.trainer_worker import TrainerWorker
+from tests.notes.note_files import encode_rows, run_data_command
 from tests.workers.worker_setup import INITIAL_WEIGHTS, MODEL, NOTES, SETTINGS
 
+DAY_S = 24 * 3600
 PRIVATE_SETTINGS = replace(
     SETTINGS, steps_per_visit=2, sequence_length=8, privacy=PrivacySettings(expected_batch_size=4)
 )
@@ -69,17 +73,29 @@ def test_only_the_first_of_many_failed_visits_is_charged(notes, monkeypatch, fau
     assert count_charges(notes) == expected_count + PRIVATE_SETTINGS.steps_per_visit
 
 
-def test_updates_that_are_never_committed_cost_eight_visits_in_the_first_day(tmp_path, monkeypatch):
-    clock, visit_count = Mock(), 0
+def test_updates_that_are_never_committed_are_retried_four_times_a_day(tmp_path, monkeypatch):
+    clock, visit_times = Mock(), []
     monkeypatch.setattr(attempts, "time", clock)
-    for now in range(0, 24 * 3600, 10):
+    for now in range(0, 3 * DAY_S, 10):
         clock.time = lambda now=now: now
         with (
             contextlib.suppress(attempts.UncommittedVisitsError),
             attempts.record_attempt(tmp_path / "budget", 0),
         ):
-            visit_count += 1
-    assert visit_count == 8
+            visit_times.append(now)
+    assert Counter(now // DAY_S for now in visit_times) == {0: 11, 1: 4, 2: 4}
+    assert max(later - earlier for earlier, later in pairwise(visit_times)) == 6 * 3600
+
+
+def test_unknown_spending_is_not_reported_as_a_spent_budget(notes, tmp_path):
+    """Nothing would end that refusal, because the node may have ended its own already."""
+    (tmp_path / "export.csv").write_bytes(encode_rows(("text",), *([f"n {i}"] for i in range(400))))
+    run_data_command("prepare", tmp_path / "export.csv", "--output", tmp_path / "notes")
+    notes = replace(notes, synthetic=None, directory=str(tmp_path / "notes"), enrolment_id="a")
+    with open_budget(notes).files.edit_history() as history:
+        history.add_enrolments(["unconfirmed"])
+    reply = train_in_new_worker(notes)
+    assert "budget is unknown" in reply.error and not reply.is_budget_spent
 
 
 def test_new_worker_waits_after_uncommitted_updates_until_one_is_committed(notes, monkeypatch):

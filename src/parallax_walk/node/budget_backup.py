@@ -35,7 +35,6 @@ from parallax_walk.walk.state import decode_walk_state, get_data_position
 POLL_INTERVAL_S, EXCHANGE_TIMEOUT_S, CONFIRMATION_TIMEOUT_S = 1.0, 20.0, 60.0
 # A rejoined site leaves the route if its copy of the reservations stays incomplete for this long.
 READING_TIMEOUT_S = 5.0
-COHORT_RETRY_S = 5.0
 _OUTDATED_FILE_MESSAGE = "the result was charged to an outdated privacy budget file"
 _UNCONFIRMED_MESSAGE = "no majority of the members has witnessed this site's privacy reservation"
 _UNREAD_MESSAGE = (
@@ -349,9 +348,7 @@ class BudgetBackup:
             self._set_storage_error(result.write_error)
         else:
             if self._result and self._result.status.cohort != result.status.cohort:
-                # The second call follows the refusal of a visit that is running now.
-                for delay_s in (0.0, COHORT_RETRY_S):
-                    self._context.host.clock.call_later(delay_s, self.on_restore)
+                self._context.host.clock.call_later(0.0, self.on_restore)
             self._result, self.storage_error = result, None
             if self._pending_restore:
                 self._pending_restore = None

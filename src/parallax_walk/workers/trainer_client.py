@@ -75,6 +75,8 @@ class TrainerClient:
         self._privacy: PrivacySettings | None = None
         self._visit_privacy: PrivacySettings | None = None
         self._refusal: str | None = None
+        # Whether the cause of a refusal may have ended since the newest visit started.
+        self._is_visit_outdated = False
         # A refusal that stays the error while the site takes a visit to test its notes again.
         self._retried_refusal: str | None = None
         self._settings: TrainingSettings | None = None
@@ -102,6 +104,7 @@ class TrainerClient:
 
     def clear_refusal(self) -> None:
         """Take visits again. If the cause of a refusal remains, the next visit finds it."""
+        self._is_visit_outdated = True
         self._set_refusal(None)
 
     def prepare(
@@ -156,6 +159,7 @@ class TrainerClient:
                 )
             )
             self._callback, self._visit_privacy, self._prepared = callback, settings.privacy, None
+            self._is_visit_outdated = False
             self._watchdog = loop.call_later(
                 deadline_s + DEADLINE_GRACE_S,
                 runner.connection.fail,
@@ -256,8 +260,9 @@ class TrainerClient:
             logger.info("privacy_charged", extra={"fields": fields})
 
     def _handle_error(self, message: Failed) -> None:
-        # A refusal under settings that a new manifest has replaced is obsolete.
-        if message.is_budget_spent and self._privacy in (None, self._visit_privacy):
+        # A refusal is obsolete after new patients, or a manifest that has replaced its settings.
+        is_current = not self._is_visit_outdated and self._privacy in (None, self._visit_privacy)
+        if message.is_budget_spent and is_current:
             self._set_refusal(message.error)
         elif message.contribution is not None or message.has_untrainable_notes:
             self.contribution = message.contribution

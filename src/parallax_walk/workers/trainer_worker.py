@@ -10,6 +10,7 @@ from parallax_walk.errors import (
     MachineFaultError,
     ParallaxError,
     PrivacyBudgetError,
+    UnknownSpendingError,
     UntrainableNotesError,
     WorkerError,
 )
@@ -148,7 +149,9 @@ class TrainerWorker:
             self._model.clear_gradients()
             failure = Failed(
                 str(error),
-                is_budget_spent=isinstance(error, PrivacyBudgetError),
+                # The node refuses visits for as long as the spending is unknown.
+                is_budget_spent=isinstance(error, PrivacyBudgetError)
+                and not isinstance(error, UnknownSpendingError),
                 contribution=error.contribution if isinstance(error, TooFewNotesError) else None,
                 has_untrainable_notes=isinstance(error, UntrainableNotesError),
                 retry_s=error.remaining_s if isinstance(error, UncommittedVisitsError) else None,

@@ -59,6 +59,13 @@ class Reservations:
         is_private = self._context.manifest.training.privacy.enabled
         return self.is_result_waiting or (is_private and not is_read)
 
+    @property
+    def _is_request_urgent(self) -> bool:
+        """A new enrolment on the same notes waits for it, also while this walk is paused."""
+        reservation = self._request and self._request.reservation
+        named_ids = reservation.other_enrolment_ids if reservation else frozenset()
+        return self.is_result_waiting or not named_ids <= self.permit.witnessed_enrolment_ids
+
     def read_reservation(self) -> Reading | None:
         """Return None until the table is complete as of a round after this process's start."""
         if not self.stored.is_current:
@@ -92,7 +99,7 @@ class Reservations:
         if is_awaiting_commit or parent.reservation_batch_id not in lineage[1:]:
             return False
         is_urgent = self._urgent_batch_id in lineage[: lineage.index(parent.reservation_batch_id)]
-        is_own = self.is_result_waiting and not self._is_request_in(parent.reservation_batch_id)
+        is_own = self._is_request_urgent and not self._is_request_in(parent.reservation_batch_id)
         return is_own or (is_urgent and turn_s >= MAX_TURN_WAIT_S)
 
     def poll(self) -> None:
@@ -122,11 +129,11 @@ class Reservations:
         if self._is_request_in(tail.reservation_batch_id):
             return
         if self._is_request_in(select_batch_id(tail, context.announced_batch_ids)):
-            if self.is_result_waiting:
+            if self._is_request_urgent:
                 self._collector.remind_holder()
         elif self._replica.has_rejoined and (sites := acceptors & view.durable):
             # The sites agree on the committee even while their views of the network differ.
-            context.network.send(min(sites), ReservationRequest(entry, self.is_result_waiting))
+            context.network.send(min(sites), ReservationRequest(entry, self._is_request_urgent))
         else:
             self._sent_at = -math.inf
 
@@ -158,5 +165,5 @@ class Reservations:
             entries[batch.batch_id] = batch.entries[self._site_id]
             if len(entries) > MAX_BATCH_COUNT:
                 del entries[next(iter(entries))]
-        if self.is_result_waiting or origin == self._context.site:
+        if self._is_request_urgent or origin == self._context.site:
             self._context.request_poll()

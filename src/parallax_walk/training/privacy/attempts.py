@@ -12,8 +12,8 @@ from parallax_walk.storage.companion_files import get_companion_path
 
 ATTEMPTS_SUFFIX = ".attempts.json"
 # After this many charged visits without a commit, the next one waits for the first delay. Each
-# further one multiplies the delay by the factor.
-MAX_IMMEDIATE_COUNT, FIRST_DELAY_S, DELAY_FACTOR = 3, 10.0, 6
+# further one multiplies the delay by the factor, up to the maximum.
+MAX_IMMEDIATE_COUNT, FIRST_DELAY_S, DELAY_FACTOR, MAX_DELAY_S = 3, 10.0, 6, 6 * 3600
 
 
 class UncommittedVisitsError(WorkerError):
@@ -46,12 +46,12 @@ def record_attempt(budget_path: Path, data_position: int) -> Iterator[bool]:
     if attempts.data_position != data_position:
         attempts.data_position, attempts.charged_count = data_position, 0
     if (excess_count := attempts.charged_count - MAX_IMMEDIATE_COUNT) >= 0:
-        delay_s = FIRST_DELAY_S * DELAY_FACTOR**excess_count
+        delay_s = FIRST_DELAY_S * min(DELAY_FACTOR**excess_count, MAX_DELAY_S / FIRST_DELAY_S)
         if 0 < (remaining_s := attempts.charged_at + delay_s - time.time()) <= delay_s:
             raise UncommittedVisitsError(
                 f"the last {attempts.charged_count} visits were charged to the privacy budget and "
-                f"never committed, so the site waits {delay_s:.0f} s after the last one; find the "
-                f"cause in the log, and delete {path} to train sooner",
+                f"never committed, so the site tries again {delay_s:.0f} s after the last one; "
+                f"find the cause in the log, and delete {path} to train sooner",
                 remaining_s,
             )
     defers_charge, attempts.is_unfinished = attempts.is_unfinished, True

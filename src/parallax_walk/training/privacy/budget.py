@@ -10,7 +10,13 @@ from msgspec.structs import replace
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError, WorkerError
+from parallax_walk.errors import (
+    ConfigurationError,
+    ParallaxError,
+    PrivacyBudgetError,
+    UnknownSpendingError,
+    WorkerError,
+)
 from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import compute_hash
@@ -124,7 +130,7 @@ class PrivacyBudget:
         with self.files.edit_history() as history:
             if (view := self.advance_cohort(history, settings)) is None:
                 if error := self.describe_history(history, settings).error:
-                    raise PrivacyBudgetError(error)
+                    raise UnknownSpendingError(error)
                 raise WorkerError("the node has not verified the spent privacy budget yet")
         if notes.read_import_ids() - view.imports.keys():
             raise WorkerError("the notes directory was replaced while it was being read")
@@ -179,7 +185,9 @@ class PrivacyBudget:
 
         `witnessed_ids` are the other enrolments that a witnessed reservation names.
         """
-        if settings.enabled or history.has_costs:
+        # An unconfirmed entry stops the other enrolments, so one that has nothing to add waits.
+        may_lack_costs = history.unknown_cause or history.declaration.has_spending
+        if history.has_costs or (settings.enabled and (history.is_verified or may_lack_costs)):
             accountant = create_filter(settings.epsilon, settings.delta)
             is_known = self._describe_unknown_spending(history) is None
             self.shared.publish_costs(history, accountant, is_known, witnessed_ids)
@@ -347,7 +355,7 @@ class PrivacyBudget:
         history.merge_cohort(cohort := self._selected_cohort or history.cohort)
         with self.shared.record_costs(history, accountant) as others:
             if others.error:
-                raise PrivacyBudgetError(others.error)
+                raise UnknownSpendingError(others.error)
             if cohort != history.cohort and not self._is_part_of(cohort, history.cohort):
                 raise WorkerError("the cohort of patients has changed since it was sampled")
             run = record_run_start(history, settings, split, others)
