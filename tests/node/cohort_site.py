@@ -81,7 +81,7 @@ class Enrolment:
             privacy_budget_file=str(self.directory / "budget"),
             enrolment_id=name,
         )
-        self.stored, self.slot = None, 0
+        self.stored, self.slot, self.settings = None, 0, SETTINGS
         self.start_process()
 
     def start_process(self):
@@ -89,9 +89,11 @@ class Enrolment:
         self.exchange = BudgetExchange(self.budget, Continuity.REBOOTED, None, time.time())
         self.reading = Reading(self.stored)
 
-    def exchange_spending(self):
+    def exchange_spending(self, refused_settings=None):
         ids = self.permit.witnessed_enrolment_ids
-        request = ExchangeRequest(self.reading, SETTINGS, b"", witnessed_enrolment_ids=ids)
+        request = ExchangeRequest(self.reading, self.settings, b"", witnessed_enrolment_ids=ids)
+        if refused_settings:
+            request = request._replace(settings=refused_settings, is_accepted=False)
         return self.exchange.exchange_spending(request, False)
 
     def renew_reservation(self):
@@ -108,7 +110,7 @@ class Enrolment:
         with contextlib.closing(NoteStore(self.hospital.notes)) as store:
             notes = NoteDataset(store)
             with notes.hold_snapshot():
-                budget.select_cohort(notes, SETTINGS)
+                budget.select_cohort(notes, self.settings)
                 count = getattr(notes, f"{split}_unit_count")
                 units = [notes.read_unit_notes(split, i, 99, Random(0)) for i in range(count)]
         return {text.split()[0] for unit in units for text in unit}
@@ -122,7 +124,7 @@ class Enrolment:
         noise = (FILTER.order / (2 * share * FILTER.limit)) ** 0.5
         try:
             if names := self.sample_names(budget, split):
-                budget.charge_release(Mechanism(split, noise, 1.0), SETTINGS)
+                budget.charge_release(Mechanism(split, noise, 1.0), self.settings)
         except PrivacyBudgetError:
             return set()
         if is_witnessed:
