@@ -18,6 +18,11 @@ the consent again after that wait. An earlier consortium's enrolment file, which
   [earlier fix](enrolment-lost-without-a-recovery.md) called this undetectable, and it is. But it can fail closed: if the newest manifest shows a weakening since
   the site was added, the site waits for limits in `node.toml`. Otherwise no manifest was stricter than the newest, and the site enrols under that too.
 
+**A leak that this fix opened.** An independent test of it added a site to a private consortium with the budget file of a pilot without
+privacy. The node announced that file's guarantee while its enrolment was unconfirmed, took the reply for the members' copy of the enrolment,
+and so lost the manifest's private one. It then saved plain updates once privacy was turned off. The file's guarantee is now announced only with
+a confirmed enrolment, where it can only make that stricter. It binds the site from the first exchange either way.
+
 **Cost.** A site that first starts after a weakening, or after the authority's directory was restored and used, must state its limits once,
 even if its own `manifest.json` is older. A site without privacy no longer trains while its budget file is unreadable from the start.
 

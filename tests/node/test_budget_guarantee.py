@@ -1,7 +1,7 @@
 """The guarantee in the budget files binds a site before it uses a note in any consortium."""
 
 import time
-from unittest.mock import Mock
+from unittest.mock import Mock, call
 
 import pytest
 from msgspec.structs import replace
@@ -98,6 +98,17 @@ def test_unreadable_budget_file_stops_plain_visits_unless_the_site_agreed(tmp_pa
     site.run_jobs()
     assert site.trainer.is_ready() == has_agreed
     assert has_agreed or str(site.budget.path) in site.trainer.get_error()
+
+
+def test_guarantee_of_the_files_is_announced_only_with_a_confirmed_enrolment(tmp_path):
+    site, guarantee = EnrolledSite(tmp_path, PrivacySettings()), Guarantee(False, 8.0, 1e-7)
+    store_guarantee(site.budget, guarantee)
+    announce = site.simulation.hosts[0].engine.reservations.announce_guarantee = Mock()
+    for is_confirmed in (False, True):
+        site.consent.enrolment = replace(site.consent.enrolment, is_confirmed=is_confirmed)
+        site.simulation.loop.run_for(1.5)
+        site.run_jobs()
+        assert (call(guarantee) in announce.call_args_list) == is_confirmed
 
 
 def test_refused_epsilon_adds_no_patient_to_a_spent_cohort(tmp_path, monkeypatch):

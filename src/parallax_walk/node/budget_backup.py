@@ -358,7 +358,9 @@ class BudgetBackup:
                 self.restore_count += 1
                 self._context.log_event(events.PrivacySpendingRestored())
                 self.on_restore()
-            self._reservations.announce_guarantee(result.guarantee)
+            # An unconfirmed enrolment would take it for the members' copy of itself.
+            if self._consent is None or self._consent.enrolment.is_confirmed:
+                self._reservations.announce_guarantee(result.guarantee)
             self._renew_reservation()
         if (refusal := self.get_refusal()) != previous_refusal:
             self._context.request_poll()
