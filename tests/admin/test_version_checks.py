@@ -1,5 +1,6 @@
 """What `push` refuses in a withdrawal, a retention or an import."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -74,6 +75,26 @@ def test_order_is_refused_only_if_the_node_contradicts_it(
         with pytest.raises(ConfigurationError, match=problem):
             check_version_orders(node, manifest, changed)
     check_version_orders(node, changed, replace(changed, name="renamed"))
+
+
+@pytest.mark.parametrize(
+    ("pushed", "replacement", "is_accepted"),
+    [
+        ((30, 31), (30, 30), True),
+        ((31, 30), (30, 30), True),
+        ((30, 30), (40, 40), False),
+        ((10, 10), (10, 11), False),
+    ],
+)
+def test_pushed_withdrawal_is_replaced_only_if_it_was_mistyped(
+    manifest, pushed, replacement, is_accepted
+):
+    current, changed = (
+        withdraw_version(manifest, VersionOrder(step, create_hash(hash_step)))
+        for step, hash_step in (pushed, replacement)
+    )
+    with nullcontext() if is_accepted else pytest.raises(ConfigurationError, match="in force"):
+        check_version_orders(Node(manifest.genesis), current, changed)
 
 
 def test_unpublished_step_can_be_withdrawn_and_not_retained(manifest):

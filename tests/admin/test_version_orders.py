@@ -69,10 +69,17 @@ def test_withdrawal_cancels_a_rollback_to_its_weights_only(tmp_path, monkeypatch
     assert authority.load_manifest().rollback is None
 
 
-@pytest.mark.parametrize("mistyped", [VersionOrder(2, b"\7" * 32), VersionOrder(7, b"\2" * 32)])
-def test_withdrawal_replaces_a_mistyped_one(tmp_path, mistyped):
-    manifest = withdraw_version(create_consortium(tmp_path).load_manifest(), mistyped)
-    assert withdraw_version(manifest, create_order(2)).withdrawn_versions == (create_order(2),)
+def test_withdrawal_replaces_a_mistyped_one_and_no_other(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    authority = create_consortium(tmp_path)
+    sign_order("withdraw", 2)
+    for step in (3, 70):
+        run_command("consortium", "withdraw", step, "--weights-hash", "02" * 32)
+    sign_order("withdraw", 3)
+    with pytest.raises(ConfigurationError, match="no withdrawal with these weights"):
+        sign_order("withdraw", 2, "--replace", 3)
+    sign_order("withdraw", 2, "--replace", 70)
+    assert authority.load_manifest().withdrawn_versions == (create_order(2), create_order(3))
 
 
 def test_export_of_withdrawn_weights_is_refused_without_its_card(tmp_path):

@@ -11,13 +11,23 @@ from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.serving.client import Client
 from parallax_walk.status import VersionStatus
 
+_ADVICE_TEMPLATES = {
+    "withdraw": (
+        "sign `parallax consortium withdraw {step}` again with the right hash, or withdraw the "
+        "right step with `--replace {step}`"
+    ),
+    "retain": "sign `parallax consortium release {step}`, then retain the right step and hash",
+}
+
 
 def check_version_orders(client: Client, current: Manifest, manifest: Manifest) -> None:
-    """Raise ConfigurationError if the node contradicts an order that `manifest` adds."""
+    """Raise ConfigurationError if `manifest` adds a contradicted order, or drops a withdrawal."""
+    hashes = {item.weights_hash for item in manifest.withdrawn_versions}
+    dropped = [item for item in current.withdrawn_versions if item.weights_hash not in hashes]
     withdrawn = [x for x in manifest.withdrawn_versions if x not in current.withdrawn_versions]
     retained = [x for x in manifest.retained_versions if x not in current.retained_versions]
     rollback = get_active_order(manifest) if manifest.rollback != current.rollback else None
-    if not (withdrawn or retained or rollback):
+    if not (withdrawn or retained or rollback or dropped):
         return
     body = client.fetch_versions(0)
     if rollback and rollback.version.weights_hash.hex() in body.withdrawn_hashes:
@@ -28,13 +38,19 @@ def check_version_orders(client: Client, current: Manifest, manifest: Manifest) 
     for command, orders in (("withdraw", withdrawn), ("retain", retained)):
         for order in orders:
             if problem := _find_contradiction(client, body.data, order, command == "withdraw"):
-                advice = f"sign `parallax consortium {command}` again with the right step and hash"
-                if command == "retain":
-                    advice += f", after `parallax consortium release {order.step}`"
+                advice = _ADVICE_TEMPLATES[command].format(step=order.step)
                 raise ConfigurationError(
                     f"manifest {manifest.serial} {command}s step {order.step} with weights "
                     f"{order.weights_hash.hex()}, but {problem}; {advice}"
                 )
+    steps = {item.step for item in manifest.withdrawn_versions}
+    for order in dropped:
+        # Only a hash that is shown to be mistyped may be replaced.
+        if not (order.step in steps and _find_contradiction(client, body.data, order, True)):
+            raise ConfigurationError(
+                f"manifest {manifest.serial} lacks a withdrawal that is in force; sign `parallax "
+                f"consortium withdraw {order.step} --weights-hash {order.weights_hash.hex()}`"
+            )
 
 
 def _find_contradiction(

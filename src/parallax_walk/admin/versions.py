@@ -65,15 +65,25 @@ def release_version(manifest: Manifest, step: int) -> Manifest:
     return replace(manifest, retained_versions=orders)
 
 
-def withdraw_version(manifest: Manifest, order: VersionOrder) -> Manifest:
+def withdraw_version(
+    manifest: Manifest, order: VersionOrder, mistyped_step: int | None = None
+) -> Manifest:
     """A withdrawal also ends any retention of its weights, and any rollback to them.
 
-    It replaces one with its step or its hash, of which the other part was mistyped or is a copy.
+    It replaces one of its step, and one of its hash at `mistyped_step`. Sites withdraw both the
+    step and the hash of an order, so neither replacement takes back a correct one.
     """
     if order.step == 0 or order.weights_hash in list_base_hashes(manifest):
         raise ConfigurationError(f"step {order.step} is the base model, which cannot be withdrawn")
     orders = manifest.withdrawn_versions
-    replaced = [x for x in orders if x.step == order.step or x.weights_hash == order.weights_hash]
+    replaced = [
+        x for x in orders if (x.step, x.weights_hash) == (mistyped_step, order.weights_hash)
+    ]
+    if mistyped_step is not None and not replaced:
+        raise ConfigurationError(
+            f"--replace names step {mistyped_step}, which has no withdrawal with these weights"
+        )
+    replaced += (item for item in orders if item.step == order.step)
     order = replace(order, reason=order.reason or next((x.reason for x in replaced), ""))
     orders = _add_order([item for item in orders if item not in replaced], order)
     if len(orders) > MAX_WITHDRAWN_COUNT:

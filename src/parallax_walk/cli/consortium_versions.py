@@ -137,6 +137,10 @@ def withdraw_version(
     step: StepArgument,
     reason: ReasonOption = "",
     weights_hash: WeightsHashOption = None,
+    mistyped_step: Annotated[
+        int | None,
+        typer.Option("--replace", help="A wrong step that was signed with these weights."),
+    ] = None,
     urls: UrlOption = None,
     api_key: ApiKeyOption = None,
     ca_file: CaFileOption = None,
@@ -153,7 +157,7 @@ def withdraw_version(
     manifest = authority.load_manifest()
     found_hash = _find_hash(manifest, step, weights_hash, urls, api_key, ca_file)
     order = VersionOrder(step, found_hash, reason)
-    changed = versions.withdraw_version(manifest, order)
+    changed = versions.withdraw_version(manifest, order, mistyped_step)
     sign_change(authority, changed, as_json)
     for item in sorted({*manifest.retained_versions} - {*changed.retained_versions}, key=str):
         print_text(f"warning: this ends the retention of step {item.step}", err=True)
