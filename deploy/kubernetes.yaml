@@ -37,7 +37,7 @@ spec:
         runAsUser: 7400
         runAsGroup: 7400
         fsGroup: 7400
-        # The default changes every file at every start, which the node takes for a restore.
+        # The default changes every file at every start, which can look like a restore.
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
       initContainers:

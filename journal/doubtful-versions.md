@@ -1,0 +1,69 @@
+# Doubtful versions ask, and withhold their note
+
+This extends `merge-rule.md` and `source-contracts.md`.
+
+## Problem
+
+The merge ordered any two versions of one type. Real exports have local times, a repeated hour, dates with the day and the month
+exchanged, and the counters of two systems. Each let a note outlive its retraction with exit status 0. But a question on an ordinary
+night stops a hospital's nightly job, so the rule may not simply distrust every version.
+
+## Decision
+
+`_may_be_reversed` in `merge/rule.py` leaves two changes unordered if their versions may be wrong, and the existing questions follow.
+It uses three facts that 0.6.0 ignored: the source of each head, the import's clock, and which change arrived first.
+A refused run then withholds the stored note in a second transaction. The state is in four optional tables, so the format stays 5,
+and 0.6.0 still opens the directory; a withheld note stays withheld there.
+
+## Options
+
+| Subject | Rejected or failed | Chosen |
+|---|---|---|
+| A time without a zone | Widening it by 26 hours: every feed that deletes and inserts a note would ask. The machine's zone is often not the export's | Within one export, only an hour that some zone repeats is in doubt |
+| A date in the future | Refusing the night: one typing error would stop all other notes, and a local time with `Z` is in the future every night | It is stored and marked, and orders nothing against a retraction |
+| Two dates in the future | Ordering them, as one wrong clock would allow. 7 of 400 random histories then lost a change | They ask too |
+| A retraction that arrives after a later version | Always asking is the only rule that sees every wrong date in the past, but then the result depends on the order of the exports | It asks within the error that the source can have, or if it quotes the stored text. A repeated one is recognized by a mark |
+| The zone of each version | A flag in the version changes its bytes, so no stored head would equal its repeated row | One property of the source. Dates do not count: the first attempt made a FHIR source with one date "mixed" |
+| A tie with a deletion | Always asking stops every feed with dates, where a note is signed and retracted on one day | It asks only if the note had another version for the deletion to mean |
+| Withholding | Storing the doubtful deletion as a head would keep a faulty export's row for good. By the note's row, an amendment ended it | By key, until an accepted run has the retraction or `--deleted-notes keep` |
+| Number formats | Normalizing them changes the digests of stored patients. Treating all punctuation as a format refused signed hashes and `1234-1` | The contract has wrappers and thousands separators, and the store each plain spelling |
+| One text of a removed patient under a new identifier | Always asking meets every rare template | It asks if either patient has at most two notes, as for cohorts |
+
+## Verification
+
+`tests/notes/test_faulty_histories.py` draws zones, repeated hours, future dates, missing versions, a second source with counters,
+undone merges, reformatted numbers and reissued identifiers. Each question gets its true answer, and the store must then equal the
+hospital's notes. The first rule passed all the hand-written cases and failed 18 of 100 histories, each by a lost correction.
+The second failed 9 of 400, two of them by a lost retraction: an answer also overruled a second, equal row of the same day.
+The third passed 700. An independent test then found 20 further cases, most of them outside the model.
+
+A modeled year has 5,000 notes, 50 a night and a removal each week. Every run ended equal to one clean export, and no removal asked.
+
+| Questions of the imports | No versions, seeds 1 and 2 | Local times | Dates |
+|---|---|---|---|
+| 0.6.0 | 3, 4 | 4 | 3 |
+| `c2acafc9` | 3, 4 | 4 | 3 |
+
+## The preconditions that stay
+
+| Breach | Detected now | Why the rest leaves no sign |
+|---|---|---|
+| A second FHIR server without URLs | Another patient with another text, a lower `versionId`, a Patient with only other identifier systems | With an equal patient id and a later version, a document equals an amendment |
+| A second JSON system with a subset of the fields | An identifier with another text and patient, also in a retraction; a snapshot's share | An omitted field is a null of the first system |
+| One identifier in two sources | Always | |
+| One record number for two patients in two sources | The FHIR Patient above | Two sources usually share their patients |
+| A changed number without a link | Shared identifiers, another format, two texts, or one of a removed patient | With only new notes it equals a new patient. One text that precedes a removal equals a template |
+| An old export under a former number that the directory never saw, beside the current one | | With some of the texts, it equals a new patient with templates |
+| Unordered changes out of order | A replaced text or a dropped link that returns, a new text after a deletion | An unseen older row equals a later one. So does an equal version with another patient, which many merges write |
+| A wrong date in the past | See the table above | In one export, it equals a history with a recreation |
+| Only some lines of a note | The unchanged first row alone, a gap, ten halved notes | A changed first line equals a note that was rewritten in one row |
+| A file that is cut between rows | A snapshot's share | It equals an export after the last notes were deleted. Remembering each file's last rows would only guess |
+| A cut last cell, in a source without final line breaks | If it shortens a stored note | A new note has nothing to compare with |
+| Deletions in an ignored column or another file, and unquoted fields with `--trailing-separators` | | The operator has declared that they have no meaning |
+
+Of the earlier open cases in `bugs/`, `two-servers-share-a-patient-id` is the first row and `two-number-changes-in-one-run` the sixth.
+Those of stores from 0.4.0 were not tried again: their entries show byte-identical directories for two different histories, or a fact
+that the release did not record.
+
+A rollback of the whole file system restores every time and inode, and the other members must not learn of a removal. So nothing can
+show that one is lost. The same holds for a removal in another container, if the site is restored before the node's next visit.
