@@ -35,7 +35,7 @@ and 0.6.0 still opens the directory; a withheld note stays withheld there.
 undone merges, reformatted numbers and reissued identifiers. Each question gets its true answer, and the store must then equal the
 hospital's notes. The first rule passed all the hand-written cases and failed 18 of 100 histories, each by a lost correction.
 The second failed 9 of 400, two of them by a lost retraction: an answer also overruled a second, equal row of the same day.
-The third passed 700. An independent test then found 20 further cases, most of them outside the model.
+The third passed 700. An independent test then found 23 further cases, most of them outside the model.
 
 A modeled year has 5,000 notes, 50 a night and a removal each week. Every run ended equal to one clean export, and no removal asked.
 

@@ -9,6 +9,8 @@
   all unknown suffixes as one, and any punctuation as a format.
 - Fix: Each now uses the fuller fact. The store has the plain spelling of every formatted number, and punctuation asks
   only if a number is removed or most have a plain twin.
+- Later: A replaced temporary FHIR identifier and a repeated log without patients also asked, and an amendment by 0.6.0
+  ended a withholding. These are fixed too.
 - Test: `tests/notes/test_unreliable_versions.py`, `tests/notes/test_wrong_erasures.py`,
   `tests/notes/test_returning_patients.py` and `tests/notes/test_contract_changes.py`.
 - Cost: One row for each formatted number.

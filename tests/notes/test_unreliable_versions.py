@@ -1,6 +1,8 @@
 """A version that may be wrong never lets a note outlive its retraction without a question."""
 
+import sqlite3
 import time
+from contextlib import closing
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -191,3 +193,11 @@ def test_erased_note_does_not_outlive_a_second_retraction(tmp_path):
     for time_text, options in (("03:00", ERASE), ("04:00", [])):
         store_rows(tmp_path, (1, 1, "", VOID, f"2025-06-09 {time_text}"), options=options)
     check_question(tmp_path, note)
+
+
+def test_import_withholds_a_disputed_note_that_an_earlier_release_has_used_again(tmp_path):
+    store_rows(tmp_path, (1, 1, "a"))
+    with closing(sqlite3.connect(tmp_path / "out/notes.sqlite")) as connection, connection:
+        connection.execute("INSERT INTO disputes SELECT id_digest, id_digest FROM notes")
+    store_rows(tmp_path, OTHER_ROW)
+    assert read_all_notes(tmp_path) == ["other"]

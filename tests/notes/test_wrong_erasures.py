@@ -214,3 +214,12 @@ def test_only_a_draft_of_the_next_row_keeps_a_stored_one(
     drafts = [(1, number, "x", "draft", draft_version) for number in draft_numbers]
     prepare_lines((1, 1, "a", "final", final_version), (1, 2, "b", "final", final_version), *drafts)
     assert read_all_notes(tmp_path) == [expected_text]
+
+
+@pytest.mark.parametrize(("version_id", "is_refused"), [("3", False), (None, False), ("1", True)])
+def test_next_version_of_a_patient_may_replace_all_identifiers(tmp_path, version_id, is_refused):
+    for day, system, counter in ((1, "urn:alias", "2"), (2, "urn:mrn", version_id)):
+        patient = build_patient(1, None, day) | {"identifier": [{"system": system, "value": "7"}]}
+        patient["meta"]["versionId"] = counter
+        error = prepare_resources(tmp_path, patient, build_version("a", 1))["error"]
+    assert bool(error) == is_refused

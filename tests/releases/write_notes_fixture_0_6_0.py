@@ -44,6 +44,17 @@ SITES = {
         },
         [f"{PREPARE} {ROLES}"],
     ),
+    "log_without_patients": (
+        {
+            "a.csv": [
+                "note_id,text,state,changed",
+                "1,<first>,final,2026-03-01 08:00:00",
+                "1,,entered-in-error,2026-03-01 09:00:00",
+                "1,<corrected>,final,2026-03-01 10:00:00",
+            ]
+        },
+        [f"{PREPARE} {ROLES} --trust-note-ids"],
+    ),
     "unversioned_link": (
         {
             "a.ndjson": [

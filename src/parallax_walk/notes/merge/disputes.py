@@ -49,3 +49,5 @@ def release_notes(tables: NoteTables, keeps_notes: bool) -> None:
         "WHERE note_id = ? AND ordinal IS NULL",
         [(note_id,) for note_id in note_ids],
     )
+    # Release 0.6.0 uses a disputed note again if it amends it.
+    withhold_notes(tables, set())

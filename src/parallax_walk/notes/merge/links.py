@@ -6,7 +6,7 @@ a link but cannot restore one.
 
 from collections import defaultdict
 
-from parallax_walk.notes.changes import ImportRefusedError, Link
+from parallax_walk.notes.changes import ImportRefusedError, Link, decode_sequence_number
 from parallax_walk.notes.merge.clocks import read_present_versions
 from parallax_walk.notes.store.tables import NoteTables
 
@@ -56,14 +56,14 @@ class LinkUpdater:
         key, execute = self._tables.key, self._tables.execute
         patient = key.digest_patient_id(link.patient)
         others = set(map(key.digest_patient_id, link.same_patients)) - {patient}
-        if link.systems:
-            self._check_systems(link, patient)
         if not link.key:
             for other in (patient, *others):
                 execute(_INSERT_LINK, (b"", patient, other, b"", b""))
             return []
         digest = key.digest_hash(link.key.encode(errors="surrogatepass"))
         rows = execute(_SELECT_RECORD, (digest,)).fetchall()
+        if link.systems:
+            self._check_systems(link, patient, rows[-1][3] if rows else b"")
         pairs = [(rows[-1][0], patient)] if rows and all(row[0] != patient for row in rows) else []
         if link.is_complete and (others or any(row[0] != row[1] for row in rows)):
             self._stated_links[digest].update((patient, other) for other in others)
@@ -79,12 +79,18 @@ class LinkUpdater:
             execute(_INSERT_LINK, (digest, patient, other, link.min_version, link.max_version))
         return pairs
 
-    def _check_systems(self, link: Link, patient: bytes) -> None:
-        """Two servers may have one id for two patients, who then share no identifier system."""
+    def _check_systems(self, link: Link, patient: bytes, stored_version: bytes) -> None:
+        """Two servers may have one id for two patients, who then share no identifier system.
+
+        Only a record's next version may replace all identifiers, such as a temporary one.
+        """
+        # Without a `versionId`, the start of a version has the counter 0, and its end the greatest.
+        counter, stored_counter = map(decode_sequence_number, (link.min_version, stored_version))
+        is_next = b"" < stored_version < link.min_version and not 0 < counter <= stored_counter
         tables = self._tables
         marks = {tables.key.digest_hash(i.encode(errors="surrogatepass")) for i in link.systems}
         rows = tables.execute("SELECT value FROM marks WHERE key = ?", (patient,))
-        if (stored := {value for (value,) in rows}) and stored.isdisjoint(marks):
+        if (stored := {value for (value,) in rows}) and stored.isdisjoint(marks) and not is_next:
             raise ImportRefusedError(
                 f"{link.file!r}, {link.position}",
                 "another Patient with this id has only identifiers of other systems, and may be "

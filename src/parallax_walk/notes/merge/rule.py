@@ -258,9 +258,7 @@ def _may_be_retracted(live: Head, deletion: Head, changes: Changes, has_two_sour
         is_bounded_by_run = deletion.is_undated and versions[0] >= changes.import_version
         if is_bounded_by_run or changes.is_future(live) or versions[0] < _FIRST_TIME < versions[1]:
             return True
-        # Earlier releases stored only that the note has outlived some deletion.
-        is_history = live in changes.incoming and not changes.has_mark(ANY_DELETION)
-        if changes.is_new(live) or (is_history and any(not text for _, text in changes.history)):
+        if changes.is_new(live) or _is_unmarked_repetition(live, deletion, changes):
             return False
         # The deletion arrives later than the note, and its version says otherwise.
         is_quoted = deletion.text_digest == live.text_digest and versions[1].startswith(TIME_TYPE)
@@ -271,6 +269,20 @@ def _may_be_retracted(live: Head, deletion: Head, changes: Changes, has_two_sour
     # It may be the retracted row again.
     return (changes.is_future(live) and not changes.is_future(deletion)) or (
         deletion.is_undated and is_within(*versions, MAX_ZONE_OFFSET_US)
+    )
+
+
+def _is_unmarked_repetition(live: Head, deletion: Head, changes: Changes) -> bool:
+    """Whether a log repeats a deletion of which an earlier release stored at most the patient."""
+    if live not in changes.incoming or changes.has_mark(ANY_DELETION):
+        return False
+    if deletion.patient:
+        return (deletion.patient, b"") in changes.history
+    return any(
+        head.is_live
+        and is_before(head.max_version, deletion.min_version)
+        and _is_known(head, changes.history)
+        for head in changes.incoming
     )
 
 

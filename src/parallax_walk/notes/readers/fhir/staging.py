@@ -160,7 +160,9 @@ class FhirStage:
             ]
             statement = create_link(patient.id, number, *same_numbers, *old_numbers)
             if patient.id and not (system or source.contract.has_unique_ids):
-                statement.systems = frozenset(i.system for i in patient.identifier if i.system)
+                statement.systems = frozenset(
+                    i.system for i in patient.identifier if i.system and i.use != "temp"
+                )
             yield statement
             # If a later version drops an old number, the two numbers of this id are a question.
             yield from (create_link(patient.id, old_number) for old_number in old_numbers)
