@@ -12,7 +12,8 @@ from parallax_walk.config.keys import get_certificate_serial, load_certificate
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.storage.state_directory import ensure_store_id
-from parallax_walk.training.contribution import Contribution, store_slow_contribution
+from parallax_walk.training.contribution import Contribution
+from parallax_walk.training.contribution_file import store_slow_contribution
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from tests.admin.consortia import create_consortium, run_command
 

@@ -24,7 +24,7 @@ def test_only_health_checks_and_assets_need_no_key(start_server):
     open_paths = set()
     for route in server.server._runner.app.router.routes():
         path = route.resource.canonical.format(
-            model="m", step=10, name="main", suffix="js", hash="ab"
+            model="m", step=10, name="main", suffix="js", hash="ab", run=1
         )
         for headers in ({}, {"Authorization": "Bearer wrong"}, {"Authorization": "Bearer \xff"}):
             if server.send_request(route.method, path, headers=headers).status != 401:

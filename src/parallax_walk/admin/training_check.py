@@ -21,8 +21,8 @@ from parallax_walk.training.contribution import (
     BudgetStatus,
     Contribution,
     describe_plain_visit,
-    load_slow_contribution,
 )
+from parallax_walk.training.contribution_file import load_slow_contribution
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import PrivacyBudget, add_budget_copies, open_budget
 from parallax_walk.training.privacy.layout import StepPlan

@@ -55,7 +55,8 @@ class StepStore:
         if new_versions := [v for v in versions if v not in stored or (message and not stored[v])]:
             self._execute_statement(
                 "INSERT INTO withdrawals SELECT ?, value, ? FROM json_each(?) WHERE true "
-                "ON CONFLICT DO UPDATE SET message = max(message, excluded.message)",
+                "ON CONFLICT (genesis_hash, version) "
+                "DO UPDATE SET message = max(message, excluded.message)",
                 message,
                 json.dumps(new_versions),
             )

@@ -1,12 +1,8 @@
 """What a site's visits add to the training, as `status`, `doctor` and `/metrics` report it."""
 
-import contextlib
-from pathlib import Path
-
 import msgspec
 
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.storage.companion_files import get_companion_path
 
 # Without privacy, a site with fewer training notes than this takes smaller steps,
 # because it repeats them so often that the model would recite them.
@@ -16,7 +12,6 @@ MIN_NOTE_COUNT = 8
 MIN_COHORT_SIZE = 100
 # Steps below this scale are reported as a warning.
 WEAK_STEP_SCALE = 0.3
-_SLOW_VISIT_SUFFIX = ".slow-visit.json"
 
 
 class Contribution(msgspec.Struct, frozen=True):
@@ -126,21 +121,3 @@ def describe_plain_visit(settings: TrainingSettings, note_count: int) -> Contrib
         min(1.0, note_count / FULL_STEP_NOTE_COUNT) ** 0.5 if note_count >= MIN_NOTE_COUNT else 0.0
     )
     return Contribution(scale, settings.batch_size * settings.gradient_accumulation_steps)
-
-
-def store_slow_contribution(budget_path: Path, contribution: Contribution) -> None:
-    """Keep a private visit that was limited by speed for `doctor`, until one is not."""
-    path = get_companion_path(budget_path, _SLOW_VISIT_SUFFIX)
-    # The file is only a diagnosis, so a full disk must not fail the visit here.
-    with contextlib.suppress(OSError):
-        if contribution.is_limited_by_speed:
-            path.write_bytes(msgspec.json.encode(contribution))
-        else:
-            path.unlink(missing_ok=True)
-
-
-def load_slow_contribution(budget_path: Path) -> Contribution | None:
-    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-        text = get_companion_path(budget_path, _SLOW_VISIT_SUFFIX).read_bytes()
-        return msgspec.json.decode(text, type=Contribution)
-    return None

@@ -17,7 +17,7 @@ from parallax_walk.errors import (
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.device_memory import release_cached_memory
 from parallax_walk.notes.dataset import open_notes
-from parallax_walk.training.contribution import store_slow_contribution
+from parallax_walk.training.contribution_file import store_slow_contribution
 from parallax_walk.training.loading import load_pages
 from parallax_walk.training.padding import PassTimer
 from parallax_walk.training.plain_trainer import PlainTrainer
