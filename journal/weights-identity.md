@@ -31,8 +31,9 @@ import is that no site stores the original any more, so the two files often neve
 An import has the original's integers, on the grid step rounded to float32. Its hash is therefore a canonical name for the values, the
 *values hash*, and follows from the original's page digests. The other direction needs the original's name from the import's values:
 
-- A linear hash is 24 bytes that depend only on the integers, and a suffix for the grid. The import gives those bytes. So a site never
-  reads a version with a linear hash, and a private consortium with default settings pays nothing.
+- A linear hash is 24 bytes that depend only on the integers, and a suffix for the grid. The import gives those bytes. So a site reads
+  a version with a linear hash only once it is withdrawn, and a private consortium with default settings pays nothing. At first it
+  never did, and a review showed that the walk then kept waiting for the upload of an import that the withdrawal had made void.
 - A paged or flat hash covers the float64 grid step. About 2^29 of those round to one float32, too many to try. But a walk uses few
   grids, because an update only divides its parent's. A site reads each version with a paged hash once, and remembers the grid.
 

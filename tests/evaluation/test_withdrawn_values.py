@@ -77,6 +77,14 @@ def test_import_of_withdrawn_values_is_refused_and_the_walk_continues(simulation
     assert count_rollbacks(simulation) == 0
 
 
+def test_withdrawal_ends_the_wait_for_the_upload_of_its_values(simulation):
+    version, weights = get_newest(simulation)
+    simulation.order_import(weights)
+    simulation.push_order(withdraw_version, version)
+    simulation.wait_for_saves(10)
+    assert count_rollbacks(simulation) == 0
+
+
 def test_upload_that_skips_the_check_is_not_committed(simulation):
     original, weights = get_newest(simulation)
     simulation.wait_for_deletion(original)

@@ -123,7 +123,8 @@ class Archive:
     def get_pinned_hashes(self) -> list[bytes]:
         # A retained file stays even if a recovery has left its version out of the history.
         retained = [item.weights_hash for item in self.get_manifest().retained_versions]
-        return [*(item.weights_hash for item in self._list_required()), *retained]
+        required = [item.weights_hash for item in self._list_required()]
+        return [*required, *retained, *self._identities.list_unread_withdrawn()]
 
     def require_weights(self, version: Version) -> CachedWeights | None:
         """Return the weights of `version` if they are in memory, and otherwise obtain them."""

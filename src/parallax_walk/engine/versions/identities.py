@@ -85,15 +85,22 @@ class WeightIdentities:
                 self.recorded_steps |= items
                 self.revision += 1
 
+    def list_unread_withdrawn(self) -> list[bytes]:
+        """Return the withdrawn hashes that are stored, and whose values hash is unknown."""
+        hashes = (order.weights_hash for order in self._context.manifest.withdrawn_versions)
+        unknown = (item for item in hashes if remove_grid(item) not in self._values_hashes)
+        return list(filter(self._weights.has_snapshot, unknown))
+
     def identify_next_file(self, versions: Iterable[Version]) -> None:
-        """Start to read the first of `versions` that is stored, and whose names can be missing."""
+        """Start to read a stored file whose names can be missing: of `versions`, or withdrawn."""
 
         def finish_load(result: CachedWeights | ParallaxError) -> None:
             self._is_reading = False
             if not isinstance(result, ParallaxError):
                 self.identify_weights(result.weights)
 
-        hashes = (item.weights_hash for item in versions if self._needs_check(item.weights_hash))
+        hashes = [item.weights_hash for item in versions if self._needs_check(item.weights_hash)]
+        hashes += self.list_unread_withdrawn()
         if self._is_reading or not (item := next(filter(self._weights.has_snapshot, hashes), None)):
             return
         if entry := self._weights.get(item):
@@ -108,7 +115,7 @@ class WeightIdentities:
 
         def compute_names() -> list[bytes]:
             originals = list_original_hashes(weights, grid_steps) if is_rounded else []
-            return [compute_values_hash(weights), weights.weights_hash, *originals]
+            return [compute_values_hash(weights), remove_grid(weights.weights_hash), *originals]
 
         def store_names(result: list[bytes] | ParallaxError) -> None:
             self._is_reading = False
