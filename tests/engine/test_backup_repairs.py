@@ -107,6 +107,7 @@ def test_backup_is_made_again_after_a_site_finds_its_files_damaged():
     simulation = create_simulation(18)
     site = find_sole_backup(simulation)
     engine, disk = simulation.hosts[site].engine, simulation.machines[site].disk
+    simulation.machines[site].record_lost_files(simulation.loop.now)
     for name in [x for x in disk.blobs if parse_blob_name(x)[1]]:
         del disk.blobs[name]
     engine.weights.files.read_blobs(list(engine.weights.get_file_bases()), lambda result: None)

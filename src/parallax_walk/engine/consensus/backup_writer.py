@@ -71,6 +71,9 @@ class BackupWriter:
         self._requester: int | None = None
         self._reported_hash, self._read_failure_count = b"", 0
         self._revoked_at, self._pending_revocation_count = -math.inf, 0
+        # After a failed read, the diffs that get no receipt until they have been read again.
+        self._unchecked_hashes: list[bytes] = []
+        self._checked_failure_count = 0
         replica.add_witness_listener(self._store_rows)
         replica.add_commit_listener(self._report_former_log)
         context.network.subscribe(DiffBackupRequest, self._receive_diff_request)
@@ -79,12 +82,13 @@ class BackupWriter:
     def poll(self) -> None:
         self._report_snapshot()
         self._revoke_receipts()
+        self._start_file_check()
         self._add_own_records()
         if self._unconfirmed:
             self._repeat_receipts()
         now = self._context.get_time()
         for record, deadline in list(self._deadlines.items()):
-            if self._log.is_logged(record):
+            if self._log.is_logged(record) and record.weights_hash not in self._unchecked_hashes:
                 del self._deadlines[record]
                 self._send_receipt(record, is_requested=record in self._requested_diffs)
                 self._unconfirmed.append(record)
@@ -203,6 +207,28 @@ class BackupWriter:
                 message = BackupsRevoked(context.holder.boot_id)
                 context.network.multicast(list_log_sites(replica.latest.chain), message)
 
+    def _start_file_check(self) -> None:
+        """One fault often damages several files, which the index still lists."""
+        files = self._weights.files
+        if files.read_failure_count != self._checked_failure_count and not self._unchecked_hashes:
+            self._unchecked_hashes = list(filter(files.has_diff, files.get_bases()))
+            self._check_next_file()
+
+    def _check_next_file(self) -> None:
+        files, hashes = self._weights.files, self._unchecked_hashes
+
+        def continue_check() -> None:
+            hashes.pop()
+            self._check_next_file()
+            self._context.request_poll()
+
+        while hashes and not files.has_diff(hashes[-1]):
+            hashes.pop()
+        self._checked_failure_count = files.read_failure_count
+        if hashes:
+            call_later = self._context.host.clock.call_later
+            files.read_blobs(hashes[-1:], lambda result: call_later(0, continue_check))
+
     def _store_rows(self, witnessed: list[Record]) -> None:
         """A record enters the ledger only once it is shown to be final."""
         records, newest = list(self._requested_records), witnessed[-1]
@@ -223,6 +249,8 @@ class BackupWriter:
                 self._send_receipt(record)
 
     def _send_receipt(self, record: Record, is_requested: bool = False) -> None:
+        if record.weights_hash in self._unchecked_hashes:
+            return
         base_hash = self._weights.get_file_bases()[record.weights_hash]
         requester = self._requester if is_requested else None
         self._report_file(record.step, record.weights_hash, base_hash, requester)

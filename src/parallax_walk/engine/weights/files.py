@@ -307,6 +307,8 @@ class WeightFiles:
             return
         self._context.log_event(events.WeightsUnreadable(cause=str(error)))
         self.read_failure_count += isinstance(error, CorruptDataError | StorageError)
+        # An idle site would revoke its receipts only at its next tick.
+        self._context.request_poll()
         if isinstance(error, CorruptDataError | MissingBlobError):
             self._remove_from_index(weights_hash)
             for duplicate, (item, _) in self._duplicates.items():
