@@ -25,7 +25,7 @@ A regeneration, or a wait for weights, does not show who caused it.
 | Two within the debt exclude (0.6.0) | A site behind a congested link between two others: 179 s. A site that has stalled returns after minutes, against 5 s in 0.5.0 |
 | Only while the site advertises a fault | Wrong guess. A site that cannot send or receive weights advertises nothing: 15 regenerations instead of 2 |
 | Also if they recur in consecutive turns | The site behind the link was excluded again. Its neighbors had lost their turns too, but repeated regenerations are not charged |
-| **The same, unless another site was charged or lost a turn meanwhile** | Chosen. All three cases hold |
+| **The same, unless another site was charged or lost a turn meanwhile** | Chosen. All three cases hold. A first version forgot lost turns that preceded a site's first charge, and excluded it with 1 seed of 4 |
 
 A link counts as congested only if both ends say so. One end alone may have a suspended neighbor.
 

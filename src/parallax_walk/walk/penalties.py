@@ -68,15 +68,16 @@ def _is_only_recent_charge(state: WalkState, site: int) -> bool:
     return {
         item.site
         for item in state.exclusions
-        if state.round - item.last_round <= MAX_REPETITION_ROUND_COUNT
-        and (item.site == site or not item.first_slot)
+        if _is_recent(state, item) and (item.site == site or not item.first_slot)
     } == {site}
 
 
 def record_lost_turn(state: WalkState, site: int) -> WalkState:
     """Return `state` after `site` lost its turn uncharged. Delays of others then prove less."""
-    exclusions = (item for item in state.exclusions if item.site == site or item.first_slot)
-    return replace(state, exclusions=tuple(exclusions))
+    known = {item.site: item for item in state.exclusions}
+    exclusion = known.get(site, Exclusion(site, Evidence.FAULT))
+    exclusions = [*state.exclusions, exclusion._replace(last_round=state.round)]
+    return _set_penalties(state, state.penalties, exclusions)
 
 
 def end_exclusions(
@@ -116,10 +117,19 @@ def remove_paid_penalties(state: WalkState, now_ms: int) -> WalkState:
 def _set_penalties(
     state: WalkState, penalties: Sequence[Penalty], exclusions: Iterable[Exclusion]
 ) -> WalkState:
-    """Keep the last of `exclusions` for each site that has one of `penalties`."""
-    sites = {item.holder.site for item in penalties}
-    newest = {item.site: item for item in exclusions if item.site in sites}
-    return replace(state, penalties=tuple(penalties), exclusions=tuple(newest.values()))
+    """Keep the last of `exclusions` for each site with a penalty or a recently lost turn."""
+    sites, former_sites = ({x.holder.site for x in items} for items in (penalties, state.penalties))
+    newest = {
+        item.site: item
+        for item in exclusions
+        if item.site in sites or (item.site not in former_sites and _is_recent(state, item))
+    }
+    kept = sorted(newest.values(), key=lambda item: item.site in sites)[-MAX_PENALTY_COUNT:]
+    return replace(state, penalties=tuple(penalties), exclusions=tuple(kept))
+
+
+def _is_recent(state: WalkState, exclusion: Exclusion) -> bool:
+    return state.round - exclusion.last_round <= MAX_REPETITION_ROUND_COUNT
 
 
 def find_exclusions(

@@ -59,7 +59,7 @@ class Exclusion(NamedTuple):
 
     site: _SiteIndex
     evidence: Evidence = Evidence.VISIT
-    # The last round in which the site was charged or off the route.
+    # The last round in which the site was charged, lost its turn or was off the route.
     last_round: _Count = 0
     # 0 while the site is on the route.
     first_slot: _Count = 0

@@ -51,8 +51,9 @@ class DelayMeter:
         # The time for which the visit has waited for a witness round, which other sites decide.
         self.excused_s = 0.0
         advertisements = context.topology.advertisements
-        if schedule.has_lookahead and context.suspensions.is_unstable:
-            # The site has seen no earlier record against which it could time the handoff.
+        if context.suspensions.is_unstable:
+            # The earlier records do not time the handoff. With lookahead the site has seen none,
+            # and without, they may include its last uncharged delay as a lag of the walk's clock.
             handoff_s = max(handoff_s, context.suspensions.get_message_delay_s())
         for site in (context.site, schedule.record.author):
             if site in advertisements and advertisements[site].is_unstable:
