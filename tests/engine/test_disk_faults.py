@@ -129,6 +129,7 @@ def test_suspension_during_a_write_is_no_storage_failure():
     delay_writes(simulation, 1, 0.3)
     assert simulation.loop.run_until(lambda: host.engine.replica.writer._is_writing, 10)
     host.clock_offset_s += 100
+    simulation.checker.faults.record_suspension(1)
     simulation.loop.run_for(5)
     assert count_events(simulation, 1, "storage_failed") == 0
 

@@ -199,7 +199,7 @@ def test_site_with_a_damaged_base_gets_the_next_version_in_full():
     for host in list(simulation.hosts.values())[::2]:
         version = host.engine.publisher.list_published()[-1]
         name = find_snapshot_name(host.store.blobs, version.weights_hash)
-        host.store.write_blob(name, host.store.read_blob(name)[:-100])
+        host.store.damage_blob(name, host.store.read_blob(name)[:-100])
     assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].published.step, 60)
     version = simulation.checker.chosen[-1].published
     simulation.loop.run_for(2)

@@ -10,10 +10,20 @@ from tests.engine.test_diff_log import Traffic
 from tests.simulator.scripted import ScriptedSimulation
 
 
+class ServingMemberSimulation(ScriptedSimulation):
+    """The last site never has the token, and so asks for no diff of a save of its own."""
+
+    def _create_host(self, machine):
+        host = super()._create_host(machine)
+        if machine is self.machines[-1]:
+            host.trainer.get_error = lambda: "the trainer is starting"
+        return host
+
+
 def create_simulation(site_count, depth):
     """The last site only serves. Return the simulation and that site."""
     site = site_count - 1
-    simulation = ScriptedSimulation(
+    simulation = ServingMemberSimulation(
         site_count,
         link_mbit_s=100,
         uplinks={site: 0.1},
@@ -21,7 +31,6 @@ def create_simulation(site_count, depth):
         lookahead_depth=depth,
         walk=WalkSettings(publish_interval_s=1000),
     )
-    simulation.hosts[site].trainer.get_error = lambda: "the trainer is starting"
     simulation.wait_for_saves(3 * site_count)
     return simulation, site
 

@@ -1,14 +1,17 @@
 """Copies are counted by the bytes on the disks, and again after a disk has been lost."""
 
+from functools import partial
+
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.testbed.simulator import copies
 from parallax_walk.testbed.simulator.copies import (
     REPAIR_TIME_S,
     CopyChecker,
-    has_synced_weights,
     list_log_sites,
 )
+from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.large_schedule import draw_large_schedule, draw_sweep_schedule
 from parallax_walk.testbed.simulator.log_loss import wait_for_backups
@@ -70,6 +73,10 @@ def test_lost_backups_are_replaced_within_the_repair_time(fault):
     simulation.wait_for_saves(10)
 
 
+def write_truncated_snapshot(disk, name, blob):
+    SimulatedDisk.write_blob(disk, name, blob[:-1] if name.endswith(".full") else blob)
+
+
 @pytest.mark.parametrize(
     ("claim", "other_check"), [("saved", "check_witnessed"), ("witnessed", "check_save")]
 )
@@ -77,9 +84,17 @@ def test_backup_with_wrong_bytes_is_no_copy(monkeypatch, claim, other_check):
     simulation = create_simulation()
     monkeypatch.setattr(CopyChecker, other_check, lambda *arguments: None)
     simulation.checker.copies._check_kept_diffs = lambda *arguments: None
-    for site in find_fatal_sites(simulation):
+    step = max(record.step for record in simulation.checker.saved.values()) - 5
+    names = {x.weights_hash.hex() for x in simulation.checker.chosen if x.step <= step}
+    for site in list_backup_sites(simulation):
         disk = simulation.machines[site].disk
-        disk.blobs = {name: blob[:-1] for name, blob in disk.blobs.items()}
+        for name in disk.blobs:
+            # The later diffs stay intact, and lead from weights that no backup has.
+            if name.endswith(".full") or name[:64] in names:
+                disk.blobs[name] = disk.blobs[name][:-1]
+        disk.write_blob = partial(write_truncated_snapshot, disk)
+    # A site that has lately joined the log counts with its earlier files.
+    monkeypatch.setattr(copies, "REPAIR_TIME_S", 0)
     with pytest.raises(ViolationError, match=f"{claim} slot .* has no backup outside the log"):
         simulation.wait_for_saves(10)
 
@@ -88,14 +103,11 @@ def test_destroyed_backups_count_only_for_the_repair_time():
     simulation = create_simulation()
     checker = simulation.checker
     record = max(checker.saved.values(), key=lambda item: item.slot)
-    simulation.wipe_sites(list_backup_sites(simulation))
-    site = next(
-        site
-        for site in simulation.list_acceptors()
-        if has_synced_weights(simulation.machines[site].disk, record.weights_hash)
-    )
+    log_sites = set.intersection(*map(list_log_sites, checker.chosen[record.slot - 1 :]))
+    simulation.wipe_sites(simulation.list_others(log_sites))
+    site = record.next_holder.site
     checker.copies._check_backups(site, record)
-    checker.copies.chosen_at[record.hash] = simulation.loop.now + REPAIR_TIME_S
+    checker.copies.chosen_at[record.hash] = simulation.loop.now + REPAIR_TIME_S + 0.01
     with pytest.raises(ViolationError, match="has no backup outside the log"):
         checker.copies._check_backups(site, record)
 

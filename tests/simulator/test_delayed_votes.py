@@ -28,6 +28,7 @@ def test_delayed_vote_is_sent_unless_a_recovery_replaced_its_state(
     # No quorum chooses the records that this test commits, so the checker must not see the commits.
     replica._commit_listeners.pop()
     replica._witness_listeners.pop()
+    monkeypatch.setattr(simulation, "send_read", lambda *arguments: None)
     monkeypatch.setattr(disk, "observe_batch", lambda values, rows: list(rows))
     monkeypatch.setattr(engine.context.network, "send", lambda _, item: sent_messages.append(item))
     simulation.stop_sites(simulation.list_others([site]))

@@ -41,6 +41,8 @@ def test_one_failed_visit_costs_only_that_turn():
 
 def test_second_failure_costs_the_time_that_status_states():
     simulation = fail_visits(2, visit_deadline_s=1)
+    # The status follows the committed record.
+    assert simulation.loop.run_until(lambda: simulation.get_status(0).trainer_error, 2)
     status = simulation.get_status(0)
     assert not status.is_trainer_ready
     remaining_s = int(re.search(r"off the route for (\d+) s", status.trainer_error)[1])

@@ -69,9 +69,11 @@ def test_blackout_after_a_save_loses_nothing_without_the_receivers_region(restor
     simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS, region_count=6)
     backups = simulation.create_backups()
     simulation.wait_for_saves(1)
-    receiver = next(reversed(simulation.checker.saved.values())).next_holder.site
-    region = [site for site in simulation.sites if site % 6 == receiver % 6]
-    restored = [site for site in simulation.list_acceptors() if site != receiver][:restore_count]
+    saved = next(reversed(simulation.checker.saved.values()))
+    region = [site for site in simulation.sites if site % 6 == saved.next_holder.site % 6]
+    # A later update can be witnessed already. Its weights would be lost with all of their disks.
+    receivers = {record.next_holder.site for record in simulation.checker.chosen[saved.slot :]}
+    restored = [x for x in simulation.list_acceptors() if x not in receivers][:restore_count]
     simulation.cut_power(simulation.sites)
     simulation.restore_sites(restored, backups, method)
     simulation.start_sites(simulation.list_others(region))

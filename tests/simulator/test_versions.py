@@ -199,6 +199,8 @@ def test_walk_waits_for_an_import_and_evaluates_it(monkeypatch, loss, is_publish
     assert simulation.head.step == step
     assert "parallax import" in simulation.get_status(0).pause_reason
     simulation.authority.pause_walk()
+    # The pause has to reach the holder before the weights do.
+    simulation.loop.run_for(1)
     simulation.get_loss = lambda index, site: loss if index > step else 4.0
     simulation.checker.history.newest._weights[weights.weights_hash] = weights
     simulation.hosts[4].engine.publisher.archive.store_weights(weights)

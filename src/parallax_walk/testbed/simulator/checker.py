@@ -144,6 +144,9 @@ class Checker:
     def _choose_record(self, record: Record) -> None:
         for child in self.history.choose_record(record):
             self.copies.chosen_at.setdefault(child.hash, self._simulation.loop.now)
+            if child.child_acceptor_sites != dict(child.acceptors).keys():
+                # The new acceptors send no checkpoint until they have the weights.
+                self.faults.record_change()
             self._check_committee_size(child)
             self._check_age(child)
             if child in self.history.newest and not self.is_exempt:

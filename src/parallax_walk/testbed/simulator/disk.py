@@ -98,8 +98,12 @@ class SimulatedDisk:
             if blob and random.random() < 0.5:
                 damaged = bytearray(blob)
                 damaged[random.randrange(len(blob))] ^= 1 << random.randrange(8)
-                self.blobs[name] = corrupted = CorruptedBlob(damaged)
-                corrupted.original = getattr(blob, "original", blob)
+                self.damage_blob(name, bytes(damaged))
+
+    def damage_blob(self, name: str, data: bytes) -> None:
+        blob = self.blobs[name]
+        self.blobs[name] = corrupted = CorruptedBlob(data)
+        corrupted.original = getattr(blob, "original", blob)
 
     def revert_corruption(self) -> None:
         self.blobs = {name: getattr(blob, "original", blob) for name, blob in self.blobs.items()}
