@@ -44,6 +44,17 @@ A modeled year has 5,000 notes, 50 a night and a removal each week. Every run en
 | 0.6.0 | 3, 4 | 4 | 3 |
 | `c2acafc9` | 3, 4 | 4 | 3 |
 
+`python -m benchmarks.learning.compare_importers OLD NEW`, alternating on one core of a machine with a load of 25 to 55. Seconds:
+
+| First import | 0.6.0 | New |
+|---|---|---|
+| 200,000 CSV notes, at `573bf4e5` | 12.6, 14.2, 16.9 | 14.6, 14.5, 15.1 |
+| 200,000 FHIR notes, at `573bf4e5` | 15.0, 11.3, 11.7 | 14.5, 14.3, 12.6 |
+| 2,000,000 CSV notes, at `c2acafc9` | 185, 149 | 179, 194 |
+
+Runs of one program differ by up to a third, so these do not show whether the cost is below a tenth. An import after a removal,
+which hashes the other spellings of each new number, was not timed.
+
 ## The preconditions that stay
 
 | Breach | Detected now | Why the rest leaves no sign |
