@@ -22,7 +22,11 @@ Without privacy nothing is hidden or charged, and any erasure drops the result.
 **Privacy.** Whether a private result is dropped depends only on which command ran, which was public before. The wait is
 local. The visit read the notes before they were erased, like one that was committed a moment earlier.
 
-**Cost.** An import that amends or retracts notes can last until the site's next turn, or 90 s if the walk has just stopped.
+**Cost.** An import that amends or retracts notes can last until the site's next turn, or two minutes after the walk has stalled.
+
+**A regression of this fix.** On a paused walk the import waited 90 s for the result to expire, and a holder's result expires
+only at its next turn. So while the walk is paused or stalled, any write of the database drops the result, as it did before.
+That depends on no note either, and loses only a visit that a pause of 90 s loses anyway.
 
 **Test.** `tests/node/test_removal_monitor.py`. It required a drop after every import, and now requires none, with or
 without a retraction.

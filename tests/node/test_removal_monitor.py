@@ -6,10 +6,15 @@ import sys
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.node.removal_monitor import POLL_INTERVAL_S, RemovalMonitor
+from parallax_walk.node.removal_monitor import (
+    POLL_INTERVAL_S,
+    RemovalMonitor,
+    create_removal_monitor,
+)
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.waiting import wait_until
 from tests.admin.consortia import run_command
@@ -69,6 +74,22 @@ def test_import_drops_no_private_result_and_waits_for_it_after_an_erasure(tmp_pa
     assert retraction.wait(120) == 0
     assert monitor.has_removal != is_private
     monitor.start_monitoring(0)
+
+
+@pytest.mark.parametrize("status", ["final", "entered-in-error"])
+def test_any_import_drops_the_result_in_a_paused_walk_and_none_waits(tmp_path, status):
+    rows = [(f"p{index}", f"n{index}", f"cough {index}", "final") for index in range(2)]
+    assert start_import(tmp_path, *rows).wait(120) == 0
+    simulation = ScriptedSimulation(3)
+    engine, manifest = simulation.hosts[0].engine, simulation.manifest
+    engine.context.set_manifest(replace(manifest, walk=replace(manifest.walk, paused=True)))
+    engine.context.has_early_visit = True
+    monitor = create_removal_monitor(NotesConfig(directory=str(tmp_path / "notes")), engine)
+    monitor.start_monitoring(300)
+    time.sleep(3 * POLL_INTERVAL_S)
+    assert not monitor.has_removal
+    assert start_import(tmp_path, (*rows[0][:3], status)).wait(120) == 0
+    asyncio.run(wait_until(lambda: monitor.has_removal, 30))
 
 
 def test_early_result_is_dropped_and_trained_again():

@@ -26,7 +26,7 @@ from parallax_walk.node.enrolment_backup import EnrolmentBackup
 from parallax_walk.node.evaluator import WorkerEvaluator
 from parallax_walk.node.last_run_copies import update_last_run_copies
 from parallax_walk.node.logs import configure_logging
-from parallax_walk.node.removal_monitor import RemovalMonitor
+from parallax_walk.node.removal_monitor import create_removal_monitor
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.overlay.manifest_exchange import ManifestExchange
@@ -98,7 +98,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
             consent,
         )
         backup.on_restore = trainer_client.clear_refusal
-        monitor = RemovalMonitor(config.notes, lambda: site.context.has_early_visit)
+        monitor = create_removal_monitor(config.notes, site)
         host.trainer = WorkerTrainer(trainer_client, host.clock, consent, manifest, backup, monitor)
         host.links = LinkLayer(
             config,

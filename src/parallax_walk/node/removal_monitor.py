@@ -7,8 +7,12 @@ from collections.abc import Callable
 from pathlib import Path
 
 from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.engine.pacing import KEEPALIVE_INTERVAL_S
+from parallax_walk.engine.site import SiteEngine
+from parallax_walk.engine.visits.lookahead import LIFETIME_DEADLINE_COUNT
 from parallax_walk.errors import WorkerError
 from parallax_walk.notes.early_results import hold_visit_lock, list_signal_paths
+from parallax_walk.notes.store.database import DATABASE_NAME
 from parallax_walk.notes.withdrawals.site_files import find_local_lists, get_withdrawals_path
 from parallax_walk.threads import THREAD_LIMIT_MESSAGE
 
@@ -18,12 +22,17 @@ POLL_INTERVAL_S = 0.1
 class RemovalMonitor:
     """A thread polls the commands' signals, because the event loop touches no file.
 
-    That thread calls `has_early_visit`.
+    That thread calls `has_early_visit` and `is_walk_stopped`. In a stopped walk the result is
+    about to expire, so any command counts as a removal, and none waits for it.
     """
 
     def __init__(
-        self, config: NotesConfig, has_early_visit: Callable[[], bool] = lambda: False
+        self,
+        config: NotesConfig,
+        has_early_visit: Callable[[], bool] = lambda: False,
+        is_walk_stopped: Callable[[], bool] = lambda: False,
     ) -> None:
+        self._is_walk_stopped = is_walk_stopped
         self._config = config
         self.has_early_visit = has_early_visit
         self._is_stopped = threading.Event()
@@ -48,11 +57,16 @@ class RemovalMonitor:
 
         def poll_signals(directory: Path) -> None:
             initial_times = self._read_write_times(directory, is_private)
+            database_time = _read_write_time(directory / DATABASE_NAME)
             with contextlib.ExitStack() as locks:
                 locks.enter_context(self._file_lock)
                 locks.enter_context(hold_visit_lock(directory, start_time))
                 while not is_stopped.wait(POLL_INTERVAL_S) and time.monotonic() < deadline:
-                    if self._read_write_times(directory, is_private) != initial_times:
+                    # Every command writes the database, whether or not it changes a note.
+                    if self._read_write_times(directory, is_private) != initial_times or (
+                        self._is_walk_stopped()
+                        and _read_write_time(directory / DATABASE_NAME) != database_time
+                    ):
                         is_changed.set()
                         return
                     if not self.has_early_visit():
@@ -72,6 +86,23 @@ class RemovalMonitor:
         for list_path in list_paths:
             for is_removal in {True, is_private}:
                 for path in list_signal_paths(directory, list_path, is_removal):
-                    with contextlib.suppress(OSError):
-                        times[path] = path.stat().st_mtime_ns
+                    if (write_time := _read_write_time(path)) is not None:
+                        times[path] = write_time
         return times
+
+
+def create_removal_monitor(config: NotesConfig, site: SiteEngine) -> RemovalMonitor:
+    context = site.context
+
+    def is_walk_stopped() -> bool:
+        walk = context.manifest.walk
+        timeout_s = max(LIFETIME_DEADLINE_COUNT * walk.visit_deadline_s, 2 * KEEPALIVE_INTERVAL_S)
+        return walk.paused or context.get_time() - site.replica.committed_at > timeout_s
+
+    return RemovalMonitor(config, lambda: context.has_early_visit, is_walk_stopped)
+
+
+def _read_write_time(path: Path) -> int | None:
+    with contextlib.suppress(OSError):
+        return path.stat().st_mtime_ns
+    return None
