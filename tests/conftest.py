@@ -8,6 +8,17 @@ os.environ.setdefault("OMP_NUM_THREADS", "1")
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 
+def pytest_addoption(parser):
+    parser.addoption("--seed-offset", type=int, default=0, help="Added to scripted cases' seeds.")
+
+
+def pytest_configure(config):
+    if offset := config.getoption("--seed-offset"):
+        from tests.simulator.scripted import ScriptedSimulation
+
+        ScriptedSimulation.seed_offset = offset
+
+
 def pytest_xdist_auto_num_workers():
     """Count the usable cores. By default, xdist counts all of the machine's."""
     return len(os.sched_getaffinity(0))

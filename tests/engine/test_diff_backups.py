@@ -173,12 +173,16 @@ def test_records_that_the_coordinator_has_missed_need_no_complete_weights(monkey
     assert is_moving or not traffic.list_messages(WeightsRequest)
 
 
-def test_backups_of_a_site_that_becomes_the_learner_are_replaced():
-    simulation = create_simulation(24, depth=8, link_offsets=(1, 3))
+def has_learner_with_a_sole_backup(simulation):
     first_slot = next(item.slot for item in simulation.checker.chosen if item.learner is not None)
     learner, records = simulation.checker.chosen[-1].learner, simulation.checker.chosen[:first_slot]
     sites = [{x.author, x.next_holder.site} for x in records if x.kind is Kind.UPDATE]
-    assert any(learner in item and item <= set(list_keepers(simulation)) for item in sites)
+    return any(learner in item and item <= set(list_keepers(simulation)) for item in sites)
+
+
+def test_backups_of_a_site_that_becomes_the_learner_are_replaced():
+    simulations = (create_simulation(24, 8, link_offsets=(1, 3), seed=seed) for seed in range(30))
+    simulation = next(filter(has_learner_with_a_sole_backup, simulations))
     saved = wipe_log_sites(simulation)
     simulation.expect_resumption()
     assert not list_lost_steps(simulation, saved)

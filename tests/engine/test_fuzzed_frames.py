@@ -205,6 +205,17 @@ def test_nonsensical_messages_raise_no_exception_and_the_walk_continues(monkeypa
     assert check_liveness(simulation, set())
 
 
+def forge_grid_multiples(simulation):
+    """A replayed notice rarely arrives while its site awaits one, so alter those in transit."""
+    for host in simulation.hosts.values():
+        handlers = host.engine.context.network._handlers
+
+        def receive_notice(origin, notice, handler=handlers[StartNotice][0]):
+            handler(origin, replace(notice, grid_multiple=3))
+
+        handlers[StartNotice] = [receive_notice]
+
+
 @expect_failure("a site believes a claim that carries no proof")
 @pytest.mark.parametrize("message_type", [Witnessed, StartNotice])
 def test_forged_claims_deceive_no_site_and_do_not_stop_the_walk(monkeypatch, message_type):
@@ -226,6 +237,8 @@ def test_forged_claims_deceive_no_site_and_do_not_stop_the_walk(monkeypatch, mes
     for seed in range(12):
         network = FuzzedNetwork(monkeypatch, seed)
         try:
+            if seed and message_type is StartNotice:
+                forge_grid_multiples(network.simulation)
             for _ in range(4 * MUTATION_COUNT):
                 sender, receiver, frame = network.choose_frame(message_type)
                 network.deliver_frame(sender, receiver, mutate_message(frame, network.random))

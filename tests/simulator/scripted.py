@@ -22,6 +22,9 @@ RESTORE_METHODS = ("file_copy", "file_copy_and_reboot", "block", "block_and_rebo
 class ScriptedSimulation(Simulation):
     """Every site is a neighbor of every other, unless `link_offsets` gives the index distances."""
 
+    # Added to every seed. A test must pass with any value, which `pytest --seed-offset` sets.
+    seed_offset = 0
+
     def __init__(
         self,
         site_count,
@@ -54,7 +57,7 @@ class ScriptedSimulation(Simulation):
             links=links,
             readers=Readers(count=4, requests_per_s=4),
         )
-        schedule = Schedule(seed, scenario, WalkSettings(publish_interval_s=1.0))
+        schedule = Schedule(seed + self.seed_offset, scenario, WalkSettings(publish_interval_s=1.0))
         super().__init__(replace(schedule, **options))
         self.authority = SimulatedAuthority(self)
         self.sites = list(range(site_count))
