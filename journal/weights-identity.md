@@ -34,6 +34,8 @@ An import has the original's integers, on the grid step rounded to float32. Its 
 - A linear hash is 24 bytes that depend only on the integers, and a suffix for the grid. The import gives those bytes. So a site reads
   a version with a linear hash only once it is withdrawn, and a private consortium with default settings pays nothing. At first it
   never did, and a review showed that the walk then kept waiting for the upload of an import that the withdrawal had made void.
+  The same review withdrew an import whose file release 0.6.0 had deleted, so no site could derive its linear name. While a
+  withdrawn hash has no known names, sites therefore read the versions with a linear hash too.
 - A paged or flat hash covers the float64 grid step. About 2^29 of those round to one float32, too many to try. But a walk uses few
   grids, because an update only divides its parent's. A site reads each version with a paged hash once, and remembers the grid.
 

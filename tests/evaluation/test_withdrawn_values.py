@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.adapter.identity import compute_values_hash
 from parallax_walk.admin.versions import retain_version, withdraw_version
 from parallax_walk.config.governance import VersionOrder
 from parallax_walk.engine.messages import ManifestUpdate
@@ -64,6 +65,18 @@ def test_withdrawal_of_an_import_covers_an_original_that_one_site_keeps(simulati
     simulation.push_order(withdraw_version, copy)
     assert list_serving_sites(simulation, weights) == []
     assert export_tensors(weights) not in simulation.list_stored_tensors(0).values()
+
+
+def test_withdrawal_of_an_import_that_no_site_has_read_covers_the_original(simulation):
+    """Release 0.6.0 can have deleted the import's file."""
+    original, weights = get_newest(simulation)
+    simulation.push_order(retain_version, original)
+    copy = replace(original, step=simulation.head.staged.step + 10**6)
+    copy = replace(copy, weights_hash=compute_values_hash(weights))
+    simulation.push_order(withdraw_version, copy)
+    assert list_serving_sites(simulation, weights) == []
+    simulation.wait_for_publication()
+    assert simulation.read_version(0, None).step > original.step
 
 
 def test_import_of_withdrawn_values_is_refused_and_the_walk_continues(simulation):

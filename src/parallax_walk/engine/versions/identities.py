@@ -57,8 +57,16 @@ class WeightIdentities:
         return self._values_hashes.get(key, key)
 
     def is_identified(self, weights_hash: bytes) -> bool:
-        """An import never has a linear hash, and the check of an import finds its linear one."""
-        return is_linear_hash(weights_hash) or weights_hash in self._grid_counts
+        """An import never has a linear hash, and the check of an import finds its linear one.
+
+        So a linear hash needs no check, unless a withdrawn hash can be of an unchecked import.
+        """
+        if weights_hash in self._grid_counts:
+            return True
+        return is_linear_hash(weights_hash) and all(
+            is_linear_hash(order.weights_hash) or order.weights_hash in self._values_hashes
+            for order in self._context.manifest.withdrawn_versions
+        )
 
     def get_shared_names(self) -> WeightNames:
         """Return the names that a neighbor cannot derive from the files that it has or fetches."""
