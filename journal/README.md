@@ -20,9 +20,11 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Manifests of two histories](manifest-lineage.md)
 - [Witness rounds, and replacing a committee with 60% of the members](witness-rounds.md)
 - [Backups of diffs outside the log](diff-backups.md)
+- [A save rests on fresh evidence](backup-evidence.md)
 
 ## The walk and its speed
 
+- [Where the time goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [Benchmarks at depth 0 before release 0.6.0](earlier-benchmarks.md)
 - [What is on the critical path of a handoff](critical-path.md)
@@ -36,6 +38,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [What the fixes of 0.5.0 cost a handoff](cost-of-the-fixes.md)
 - [The order of turns at any depth](tour.md)
 - [Slow sites: early starts, passes and debts](slow-sites.md)
+- [A bound in turns for a site that is off the route](exclusion-bounds.md)
 - [A log of diffs at the acceptors](diff-log.md)
 - [One checkpoint for each cohort](cohort-checkpoints.md)
 - [CPU time outside the data plane](cost-per-update.md)
@@ -101,6 +104,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Imports that are certain or store nothing](certain-imports.md)
 - [Source contracts and stateless readers](source-contracts.md)
 - [One merge rule, and patients from explicit links](merge-rule.md)
+- [Doubtful versions ask, and withhold their note](doubtful-versions.md)
 
 ## Versions and the API
 
@@ -115,6 +119,8 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Fair inference between keys](inference-fairness.md)
 - [Keys that change while a node runs, and who is an operator without keys](api-key-changes.md)
 - [Retaining, withdrawing and rolling back versions](version-governance.md)
+- [One identity for weights](weights-identity.md)
+- [How clients learn of a withdrawal](client-withdrawals.md)
 - [Which files `pin-texts` accepts](pinned-text-allowlist.md)
 - [The access log](access-log.md)
 - [Exports that follow the walk](following-exports.md)
