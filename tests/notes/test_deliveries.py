@@ -176,6 +176,8 @@ def test_heads_of_any_three_intervals_ignore_order_batching_and_repetition():
             for batch in (*batches, batches[0]):
                 heads = merge_changes(Changes(heads, set(batch)))
             assert heads - tied == expected_heads - tied
+            for head in heads & tied:
+                assert any(item.is_deletion and item[3:5] == head[3:5] for item in heads)
 
 
 if __name__ == "__main__":
