@@ -6,6 +6,10 @@
 
 **Fix.** The site stays ready while it has an early visit. It has at most one, so it starts none outside the hours.
 
+**A regression of this fix.** An independent test turned lookahead off at the only ready site, which then trained after its
+hours. A holder checked its early visit only when a turn asked for it, and without lookahead none did, so the site kept the
+visit and stayed ready. It now drops it (`test_only_ready_site_drops_its_early_visit_when_lookahead_ends`).
+
 **Privacy.** The visit began within the hours, and is charged and reserved as any other. An objection to the settings or
 an unknown spending still ends the readiness at once.
 

@@ -26,7 +26,8 @@ local. The visit read the notes before they were erased, like one that was commi
 
 **A regression of this fix.** On a paused walk the import waited 90 s for the result to expire, and a holder's result expires
 only at its next turn. So while the walk is paused or stalled, any write of the database drops the result, as it did before.
-That depends on no note either, and loses only a visit that a pause of 90 s loses anyway.
+That depends on no note either, and loses only a visit that a pause of 90 s loses anyway. An independent test found the same wait after a
+failed visit in a paced walk. A failed visit now ends the lock, and a result that has waited for 5 minutes counts as stalled, so no command reaches its timeout.
 
 **Test.** `tests/node/test_removal_monitor.py`. It required a drop after every import, and now requires none, with or
 without a retraction.

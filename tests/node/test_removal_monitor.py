@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.node import removal_monitor
 from parallax_walk.node.removal_monitor import (
     POLL_INTERVAL_S,
     RemovalMonitor,
@@ -90,6 +91,32 @@ def test_any_import_drops_the_result_in_a_paused_walk_and_none_waits(tmp_path, s
     assert not monitor.has_removal
     assert start_import(tmp_path, (*rows[0][:3], status)).wait(120) == 0
     asyncio.run(wait_until(lambda: monitor.has_removal, 30))
+
+
+@pytest.mark.parametrize("has_update", [False, True])
+def test_erasure_waits_for_no_failed_or_overdue_visit(tmp_path, monkeypatch, has_update):
+    monkeypatch.setattr(removal_monitor, "MAX_RESULT_WAIT_S", 0.0)
+    rows = [(f"p{index}", f"n{index}", f"cough {index}", "final") for index in range(2)]
+    assert start_import(tmp_path, *rows).wait(120) == 0
+    monitor = RemovalMonitor(NotesConfig(directory=str(tmp_path / "notes")), lambda: True)
+    monitor.start_monitoring(300)
+    monitor.record_result(has_update)
+    assert start_import(tmp_path, (*rows[0][:3], "entered-in-error")).wait(120) == 0
+    assert monitor.has_removal == has_update
+
+
+def test_only_ready_site_drops_its_early_visit_when_lookahead_ends():
+    simulation = ScriptedSimulation(3, lookahead_depth=3)
+    for site in (1, 2):
+        simulation.hosts[site].trainer.is_ready = lambda: False
+    simulation.wait_for_saves(10)
+    context, manifest = simulation.hosts[0].engine.context, simulation.manifest
+    assert simulation.loop.run_until(lambda: context.has_early_visit, 30)
+    training = replace(manifest.training, lookahead_depth=0)
+    simulation.sign_manifest(replace(manifest, serial=manifest.serial + 1, training=training))
+    simulation.install_newest_manifest(0)
+    simulation.wait_for_saves(5)
+    assert not context.has_early_visit
 
 
 def test_early_result_is_dropped_and_trained_again():

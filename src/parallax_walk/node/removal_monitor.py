@@ -1,6 +1,7 @@
 """Coordinates the result of an early visit with data commands. See notes/early_results.py."""
 
 import contextlib
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -11,12 +12,14 @@ from parallax_walk.engine.pacing import KEEPALIVE_INTERVAL_S
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.visits.lookahead import LIFETIME_DEADLINE_COUNT
 from parallax_walk.errors import WorkerError
-from parallax_walk.notes.early_results import hold_visit_lock, list_signal_paths
+from parallax_walk.notes.early_results import WAIT_TIMEOUT_S, hold_visit_lock, list_signal_paths
 from parallax_walk.notes.store.database import DATABASE_NAME
 from parallax_walk.notes.withdrawals.site_files import find_local_lists, get_withdrawals_path
 from parallax_walk.threads import THREAD_LIMIT_MESSAGE
 
 POLL_INTERVAL_S = 0.1
+# A result that has waited this long for the token counts as one in a stopped walk.
+MAX_RESULT_WAIT_S = WAIT_TIMEOUT_S / 2
 
 
 class RemovalMonitor:
@@ -37,6 +40,7 @@ class RemovalMonitor:
         self.has_early_visit = has_early_visit
         self._is_stopped = threading.Event()
         self._is_changed = threading.Event()
+        self._overdue_at = math.inf
         # Held by the thread that has the lock file open.
         self._file_lock = threading.Lock()
 
@@ -53,6 +57,7 @@ class RemovalMonitor:
         self._is_stopped.set()
         self._is_stopped = is_stopped = threading.Event()
         self._is_changed = is_changed = threading.Event()
+        self._overdue_at = math.inf
         start_time, deadline = time.time(), time.monotonic() + duration_s
 
         def poll_signals(directory: Path) -> None:
@@ -64,7 +69,7 @@ class RemovalMonitor:
                 while not is_stopped.wait(POLL_INTERVAL_S) and time.monotonic() < deadline:
                     # Every command writes the database, whether or not it changes a note.
                     if self._read_write_times(directory, is_private) != initial_times or (
-                        self._is_walk_stopped()
+                        (self._is_walk_stopped() or time.monotonic() > self._overdue_at)
                         and _read_write_time(directory / DATABASE_NAME) != database_time
                     ):
                         is_changed.set()
@@ -78,6 +83,12 @@ class RemovalMonitor:
                 threading.Thread(target=poll_signals, args=arguments, daemon=True).start()
             except RuntimeError:
                 raise WorkerError(THREAD_LIMIT_MESSAGE) from None
+
+    def record_result(self, has_update: bool) -> None:
+        """Call it when the monitored visit ends. No command waits for one without an update."""
+        self._overdue_at = time.monotonic() + MAX_RESULT_WAIT_S
+        if not has_update:
+            self._is_stopped.set()
 
     def _read_write_times(self, directory: Path, is_private: bool) -> dict[Path, int]:
         list_paths, times = [get_withdrawals_path(self._config)], {}

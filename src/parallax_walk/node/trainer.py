@@ -194,6 +194,11 @@ class WorkerTrainer:
                 self._scheduler.call_later(0, partial(callback, error))
                 return
 
+        def finish_visit(result: TrainedUpdate | ParallaxError) -> None:
+            if visit_count == self._visit_count:
+                self._removal_monitor.record_result(not isinstance(result, ParallaxError))
+            callback(result)
+
         def send_visit(finish: VisitCallback, report: DeltasCallback | None) -> None:
             if (
                 refusal := self.consent.get_privacy_objection(manifest)
@@ -212,7 +217,7 @@ class WorkerTrainer:
             # Its callbacks would keep the parent's and the child's weights until the next visit.
             self._private_visit = None
             self._has_storage_failure = self._backup.storage_error is not None
-            callback(result)
+            finish_visit(result)
 
         def start_private_visit() -> None:
             if visit_count == self._visit_count:
@@ -224,7 +229,7 @@ class WorkerTrainer:
         if settings.privacy.enabled:
             self._backup.call_when_chargeable(data_position, start_private_visit)
         else:
-            send_visit(callback, report_deltas)
+            send_visit(finish_visit, report_deltas)
 
     def _get_budget_refusal(self) -> str | None:
         return self._backup.get_refusal() if self.consent.has_notes else None

@@ -97,6 +97,10 @@ class Lookahead:
             self._proposed, self.idle_since = None, math.inf
             return
         if chain.tail.next_holder == context.holder:
+            # No turn takes the visit then, and the only ready site would keep it forever.
+            if not self._has_lookahead(chain.tail):
+                schedule = self.get_schedule(chain.entries[-1])
+                self._drop_unusable_visit(chain, schedule, is_holder=True)
             return
         schedule = self.get_schedule(chain.entries[-1])
         self._drop_unusable_visit(chain, schedule, is_holder=False)
