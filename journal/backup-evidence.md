@@ -71,3 +71,20 @@ With restarts, a random site outside the log is down for 3 s of every 5. The del
 
 Without faults the cost is within the spread of the seeds, since rounds already waited for the usual receipt. One restart in six needed a download, and all saves wait for that:
 0.2 s here, and up to 34 s for 84 MB on a link of 20 Mb/s. The first round after a replacement waits for one too, and so do the reads that need its lease.
+
+On 600 real nodes, on one machine with 32 cores: `python -m benchmarks.handoff.summarize_bench scenarios/consortium-private.json results --duration-s 180`,
+three runs each in turn, of `29ce6def` and `69fdf3cf`. The delays are those of the updates proposed in the first 170 s, all of which were saved.
+
+| | Updates a second | MB per update | Median delay, s | p99, s | Longest, s | Longest time without a save, s |
+|---|---|---|---|---|---|---|
+| Before | 11.8, 13.1, 13.0 | 8.9, 8.5, 8.7 | 1.26, 1.25, 1.22 | 3.8, 3.0, 3.7 | 5.0, 3.4, 4.7 | 2.0, 1.8, 2.1 |
+| After | 12.5, 12.9, 13.6 | 8.5, 8.7, 8.4 | 1.22, 1.24, 1.23 | 2.9, 3.2, 2.7 | 3.8, 4.2, 3.3 | 2.6, 3.0, 2.0 |
+
+No difference exceeds the spread, except the last column: two runs had a longer pause in their first 11 s.
+No run requested complete weights or refused a read. These runs have no faults, so the cost of repairs at this size is not measured.
+
+## On real nodes
+
+- 24 nodes, 20 times in a row: a site outside the log was wiped, 9 times one with an only backup. 1 to 8 s later every log disk was wiped.
+  The other disks always held the newest save, and the walk resumed by itself within 6 to 16 s.
+- 24 nodes were upgraded from 0.6.0 one at a time, and one returned to it. Saves went on with the old and with the new log. With three old sites left, the walk survived the loss of the log.

@@ -12,6 +12,7 @@ from parallax_walk.engine.messages import WeightsRequest
 from parallax_walk.engine.visits import committee
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 from parallax_walk.protocol.inventory import create_excluded_label
+from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import parse_blob_name
 from tests.engine.test_diff_backups import list_diff_files
 from tests.engine.test_diff_log import Traffic, create_simulation, list_keepers
@@ -101,6 +102,17 @@ def test_backup_is_made_again_while_the_walk_is_paused(lose_disk):
     lose_disk(simulation, find_sole_backup(simulation))
     assert not is_backed_up(simulation)
     assert simulation.loop.run_until(lambda: is_backed_up(simulation), REPAIR_TIME_S)
+
+
+def test_backup_is_made_again_without_a_majority():
+    simulation = create_simulation(22)
+    site = find_sole_backup(simulation)
+    others = [x for x in list_outside_sites(simulation) if x != site]
+    simulation.stop_sites(others[2:])
+    simulation.wipe_sites([site])
+    assert not is_backed_up(simulation)
+    assert simulation.loop.run_until(lambda: is_backed_up(simulation), REPAIR_TIME_S)
+    assert simulation.get_pause(others[0]).cause is PauseCause.NO_MAJORITY
 
 
 def test_backup_is_made_again_after_a_site_finds_its_files_damaged():

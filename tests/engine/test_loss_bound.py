@@ -73,6 +73,15 @@ def test_eight_disks_hold_a_save_across_rotations(monkeypatch, site_count, depth
     assert sum(record.closes_term for record in simulation.checker.chosen[-60:]) > 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a diff gains no copy over time")
+def test_save_gains_disks_with_the_later_saves():
+    simulation = create_simulation(24, depth=12)
+    step = get_saved_step(simulation)
+    disk_count = count_fatal_disks(simulation, step)
+    simulation.wait_for_saves(24)
+    assert count_fatal_disks(simulation, step) > disk_count
+
+
 def count_least_disks(simulation, save_count):
     """Return the size of the smallest fatal set at any of the next `saved` events."""
     counts = []

@@ -122,6 +122,7 @@ class StateDirectory:
         self._path = path
         self._blob_directory = path / BLOB_DIRECTORY_NAME
         self._retention_slots = ledger_retention_slots
+        self._inodes: dict[str, int] = {}
         with self._translate_errors():
             self._blob_directory.mkdir(parents=True, exist_ok=True, mode=0o700)
             path.chmod(0o700)
@@ -254,6 +255,7 @@ class StateDirectory:
 
     def write_blobs(self, blobs: Mapping[str, bytes]) -> None:
         with self._translate_errors():
+            self._check_inodes()
             self._blobs.write_blobs(blobs)
 
     def read_blob(self, name: str) -> bytes:
@@ -261,6 +263,7 @@ class StateDirectory:
 
     def delete_blobs(self, names: Sequence[str]) -> None:
         with self._translate_errors():
+            self._check_inodes()
             self._blobs.delete_blobs(names)
 
     def list_blobs(self) -> list[str]:
@@ -283,6 +286,8 @@ class StateDirectory:
         cause = _find_damage(path) and _find_damage(path)
         damaged_path = self._quarantine_database(cause) if cause else None
         self.is_new = self._open_database()
+        # This process holds both open, so no later file can have their inodes.
+        self._inodes = {str(item): item.stat().st_ino for item in (path, self._blob_directory)}
         count_path = self._path / WRITE_COUNT_NAME
         lacks_writes = int.from_bytes(count_path.read_bytes()[:8]) > self._write_count
         if lacks_writes:
@@ -366,10 +371,17 @@ class StateDirectory:
         logger.error("state_database_corrupt", extra={"fields": fields})
         return destination / DATABASE_NAME
 
+    def _check_inodes(self) -> None:
+        """Writes to a deleted database would succeed, and vouch for files that no longer exist."""
+        for path, inode in self._inodes.items():
+            if os.stat(path).st_ino != inode:
+                raise StorageError(f"{path} was replaced while the node ran; restart the node")
+
     @contextmanager
     def _update_ledger_end(self) -> Iterator[None]:
         """Run a transaction that ends by extending the ledger's gapless prefix."""
         with self._translate_errors():
+            self._check_inodes()
             with self._database:
                 yield
                 end = self._database.execute("SELECT ledger_end FROM identity").fetchone()[0]

@@ -99,13 +99,16 @@ class Coordinator:
         needs_lease = replica.is_acceptor_site or is_read_waiting or state.lease is None
         if not (needs_lease or state.confirmations or self._preparation):
             return
-        if not replica.is_active or (coordinator := self.find_coordinator()) is None:
+        coordinator = self.find_coordinator()
+        is_coordinator = coordinator == self._context.site
+        # A lost backup is made again also while the walk waits for a quorum.
+        if state.is_caught_up and not state.is_fenced:
+            self._backups.request_backups(is_coordinator)
+        if not replica.is_active or coordinator is None:
             self._preparation = None
             return
         if needs_lease:
             self._request_confirmation(coordinator)
-        is_coordinator = coordinator == self._context.site
-        self._backups.request_backups(is_coordinator)
         if self._preparation is None and self._is_round_due(is_coordinator):
             self._prepare_round(replica.committed)
         self._start_round()
