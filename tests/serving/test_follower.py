@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.adapter.identity import compute_values_hash
 from parallax_walk.config.governance import VersionOrder
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.serving import follower as follower_module
@@ -79,6 +80,18 @@ def poll_site(server, directory, vllm=None):
         follower.apply_retention()
     assert all(step == latest_step for step, latest_step in steps)
     return [step for step, _ in steps]
+
+
+def test_export_that_only_its_values_hash_shows_as_withdrawn_is_skipped(start_server, tmp_path):
+    server = start_server(FakeBackend([10]))
+    assert poll_site(server, tmp_path) == [10]
+    publish_versions(server.backend, 20, 30)
+    orders = (VersionOrder(5, compute_values_hash(server.backend.weights[20])),)
+    server.backend.manifest = replace(server.backend.manifest, withdrawn_versions=orders)
+    with pytest.raises(ParallaxError, match="withdrawn"):
+        poll_site(server, tmp_path)
+    assert poll_site(server, tmp_path) == [30]
+    assert list_steps(tmp_path) == [10, 30]
 
 
 def test_each_version_arrives_once_in_rising_order(start_server, tmp_path):

@@ -38,6 +38,20 @@ def test_request_waits_at_the_busy_site_if_the_next_one_hangs(
     assert [client.complete(prompt).text for prompt in "ab"] == ["10:a", "10:b"]
 
 
+def test_hung_first_site_is_left_when_versions_are_listed(
+    start_server, hung_url, short_silence, tmp_path
+):
+    client = Client([hung_url, start_server().url], timeout_s=3600)
+    genesis_hash = client.get_genesis_hash()
+    for read in (
+        client.list_versions,
+        lambda: client.find_version(10, genesis_hash),
+        lambda: client.export_best_version(tmp_path),
+    ):
+        client.prefer_site(f"http://{hung_url}")
+        assert read()
+
+
 def test_hung_first_site_is_left_before_the_timeout(
     start_server, hung_url, short_silence, tmp_path
 ):

@@ -237,7 +237,7 @@ class Client:
         outdated_lists = []
 
         def list_from_site(url: str) -> VersionsBody:
-            versions = self._request_versions(url, genesis_hash)
+            versions = self._request_versions(url, genesis_hash, partial(self._check_site, url))
             if versions.get_reached_step(min_step) < min_step:
                 outdated_lists.append(versions)
                 raise SiteError(f"the site has not reached step {min_step}")
@@ -254,7 +254,8 @@ class Client:
         """Return the version at `step` from the first site of `genesis_hash` that stores it."""
 
         def find_at_site(url: str) -> VersionStatus:
-            versions = {item.step: item for item in self._request_versions(url, genesis_hash).data}
+            body = self._request_versions(url, genesis_hash, partial(self._check_site, url))
+            versions = {item.step: item for item in body.data}
             if step not in versions:
                 raise SiteError(
                     f"the node stores no version at step {step}; it stores steps {list(versions)}"
@@ -359,9 +360,13 @@ class Client:
             self._genesis_hash = self._transport.call_with_failover(fetch_model).genesis_hash
         return self._genesis_hash
 
-    def _request_versions(self, url: str, genesis_hash: str) -> VersionsBody:
+    def _request_versions(
+        self, url: str, genesis_hash: str, check_site: Callable[[], None] | None = None
+    ) -> VersionsBody:
         headers = {GENESIS_HEADER: genesis_hash}
-        response = self._transport.send_request(f"{url}/v1/versions", None, headers)
+        response = self._transport.send_request(
+            f"{url}/v1/versions", None, headers, check_site=check_site
+        )
         versions = decode_json(response.data, VersionsBody)
         # Every read of a version uses the store too, and reports its failure.
         with suppress(StorageError):
@@ -449,7 +454,8 @@ class Client:
                 url: str, headers: Mapping[str, str], timeout_s: float
             ) -> _Read[Path]:
                 """`min_step` applies to the site's newest step, because the best can be older."""
-                versions = self._request_versions(url, headers[GENESIS_HEADER])
+                check_site = partial(self._check_site, url)
+                versions = self._request_versions(url, headers[GENESIS_HEADER], check_site)
                 min_step = int(headers[MIN_STEP_HEADER])
                 best_step = select_best_step(versions, min_step)
                 pinned_headers = {**headers, MIN_STEP_HEADER: "0"}
@@ -527,6 +533,8 @@ class Client:
                 raise
             self._withdrawal_poller.wait_for_polls()
             if store.read_withdrawals().keys() & {served.step, *served.weights_hashes}:
+                # The sites may not know that this step has those weights, and go on listing it.
+                store.record_withdrawals([served.step])
                 if is_pinned:
                     raise self._explain_withdrawal(served.step)
                 message = f"the site serves step {served.step}, which the authority has withdrawn"
