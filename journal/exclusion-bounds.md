@@ -35,3 +35,5 @@ A shorter life for measured rates would also have ended the charges after a faul
 
 A site that is suspended half of the time is off the route while that lasts, where 0.5.0 gave it its fifth of the turns. Each of those turns costs about a second, so that
 check and the one of 95% of the rate cannot both hold. It is an expected failure.
+
+So is the return after stalls that fall within visits and are further apart than they are long. Such a site does not advertise them, so only its debt keeps it from delaying every turn.

@@ -22,6 +22,9 @@ Limits that had been relaxed are back, and those that the engine misses are expe
 three versions a minute and a witnessed step in each window with a slow disk, the turns of a site that runs half of the time, forged claims, cryptographic hashes of versions,
 a receiver's disk alone above 16 members, and a recent version at noisy sites in 90% of the runs. Their other assertions still run, on several seeds.
 
+**A review of the new checks** planted two bugs that escaped: a healthy site that always passes beside a slow link between two others, and an exclusion that outlasts its suspensions.
+The checker now uses the best paths from the site to a quorum, and ends the allowance with the suspensions. It still accepts the whole debt after a fault of a link.
+
 **Errors of the new checks.** The copy checker first knew only the weights of chosen records, and missed a chain of diffs through an abandoned one. The history counted every slot as lost
 if a recovery resumed from beyond its parent. The rule for up to 16 members applied to a save that was decided 1 ms before a removal arrived. And 60 s without an update
 was too short for two hung trainers under the default deadline of 30 s, which no earlier schedule had.

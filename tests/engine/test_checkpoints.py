@@ -204,10 +204,10 @@ def test_site_too_slow_for_a_tail_gets_none_and_trains_also_after_an_election(mo
     sites[site] = replace(sites[site], uplink_mbit_s=0.6)
     simulation = RecordedSimulation(monkeypatch, 10, replace(scenario, sites=tuple(sites)), 20_000)
     simulation.run_updates(40)
-    # A visit in the first round can be planned before the walk's rate is known.
-    assert simulation.loop.run_until(
-        lambda: any(simulation.checker.last_update_positions[site]), 10
-    )
+    # The visit that is under way may have been planned before the walk's rate was known.
+    position = simulation.checker.chosen[-1].position
+    positions = simulation.checker.last_update_positions
+    assert simulation.loop.run_until(lambda: positions[site] > position, 10)
     simulation.chunks.clear()
     simulation.listeners.append(lambda now, origin, event, fields: events.update([(origin, event)]))
     simulation.run_updates(120)

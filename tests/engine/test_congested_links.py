@@ -1,11 +1,11 @@
 """Links that are slower than declared, and so deliver control messages in order with weights."""
 
-from itertools import combinations
+from itertools import combinations, islice
 
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.routing.congestion import AVOIDANCE_S, CongestionMonitor
+from parallax_walk.engine.routing.congestion import AVOIDANCE_S, MIN_SATURATION_S, CongestionMonitor
 from parallax_walk.overlay.router import TOKEN_PRIORITY
 from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite
 from tests.simulator.known_violations import check_known_bug_with_seeds, expect_failure
@@ -70,7 +70,8 @@ def exclude_site_with_slow_uploads(seed):
 
 @expect_failure("a holder with slow uploads can stall the walk while it waits for a reservation")
 def test_site_whose_turns_are_regenerated_leaves_the_route():
-    check_known_bug_with_seeds(exclude_site_with_slow_uploads, 4)
+    """One seed in ten takes longer."""
+    check_known_bug_with_seeds(exclude_site_with_slow_uploads, 4, max_failure_count=2)
 
 
 def test_site_that_receives_tokens_too_late_leaves_the_route_and_returns():
@@ -94,26 +95,41 @@ def test_paths_avoid_one_congested_link():
     wait_for_update(simulation, site, 10)
 
 
-def congest_link_briefly(seed):
-    """Return whether both ends advertised the congestion within OBSERVATION_S."""
+def throttle_joining_link(seed):
+    """Return the simulation, the link's directions, and whether both ends advertise it."""
     simulation = create_two_groups([(0, 5, 1000), (1, 6, 0.5)], seed)
-    endpoint = simulation.links.endpoints[5][0]
-    declared_rate, network = endpoint.bytes_per_s, simulation.hosts[5].engine.context.network
-    advertisements = network.topology.advertisements
-    throttle_endpoints(simulation, [endpoint, endpoint.peer])
-    is_advertised = simulation.loop.run_until(
-        lambda: advertisements[0].congested_neighbors and advertisements[5].congested_neighbors,
-        OBSERVATION_S,
-    )
-    endpoint.bytes_per_s = endpoint.peer.bytes_per_s = declared_rate
+    endpoints = [simulation.links.endpoints[5][0], simulation.links.endpoints[0][5]]
+    known = simulation.hosts[5].engine.context.topology.advertisements
+    throttle_endpoints(simulation, endpoints)
+    return simulation, endpoints, lambda: all(known[site].congested_neighbors for site in (0, 5))
+
+
+def congest_link_briefly(seed):
+    """Return whether both ends advertise the congestion. Only then could a path move."""
+    simulation, endpoints, is_advertised = throttle_joining_link(seed)
+    simulation.loop.run_for(0.9 * MIN_SATURATION_S)
+    for endpoint in endpoints:
+        endpoint.bytes_per_s = endpoint.declared_bytes_per_s
     simulation.loop.run_for(20)
-    assert network.get_path(0, 12_000) == (0,)
-    return is_advertised
+    assert simulation.hosts[5].engine.context.network.get_path(0, 12_000) == (0,)
+    return is_advertised()
+
+
+def test_brief_congestion_moves_no_path_to_a_backup_link():
+    advertised_seeds = filter(congest_link_briefly, range(30))
+    assert len(list(islice(advertised_seeds, 2))) == 2
+
+
+def advertise_congestion(seed):
+    simulation, _, is_advertised = throttle_joining_link(seed)
+    is_in_time = simulation.loop.run_until(is_advertised, OBSERVATION_S)
+    assert simulation.loop.run_until(is_advertised, 2 * OBSERVATION_S)
+    return is_in_time
 
 
 @expect_failure("the round trips that show a congested link wait in its queue for over a minute")
-def test_brief_congestion_is_advertised_and_moves_no_path_to_a_backup_link():
-    check_known_bug_with_seeds(congest_link_briefly, 4)
+def test_congested_link_is_advertised_at_both_ends():
+    check_known_bug_with_seeds(advertise_congestion, 1)
 
 
 def test_congested_link_is_avoided_if_a_slower_detour_is_fast_enough():

@@ -12,6 +12,7 @@ from parallax_walk.walk import bounds, penalties
 from tests.engine.test_disk_faults import count_events, delay_writes
 from tests.simulator.scripted import ScriptedSimulation
 from tests.simulator.test_failed_visits import SITE_COUNT, count_updates_until_visit, fail_visits
+from tests.simulator.test_suspended_site import suspend_repeatedly
 
 
 def test_exclusion_ends_after_its_turns_however_fast_the_walk_is():
@@ -66,6 +67,15 @@ def test_checker_reports_an_exclusion_beyond_its_turns(monkeypatch):
     monkeypatch.setattr(checker, "get_max_excluded_turns", lambda site_count: 30)
     simulation = fail_visits(2)
     with pytest.raises(ViolationError, match="P5: site 0 waited for 52 turns"):
+        simulation.loop.run_for(40)
+
+
+def test_checker_reports_an_exclusion_that_outlasts_the_suspensions(monkeypatch):
+    end_exclusions = delays.end_exclusions
+    monkeypatch.setattr(delays, "end_exclusions", lambda *x: end_exclusions(*x[:4], lambda _: True))
+    simulation = ScriptedSimulation(7, link_offsets=(1, 2), walk=WalkSettings())
+    suspend_repeatedly(simulation, 1, 15)
+    with pytest.raises(ViolationError, match=r"P5: site 1 is excluded .* allow 0 s"):
         simulation.loop.run_for(40)
 
 

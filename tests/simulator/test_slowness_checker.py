@@ -23,10 +23,13 @@ def create_simulation(site_count, depth):
     return ScriptedSimulation(site_count, lookahead_depth=depth, privacy=privacy)
 
 
-@pytest.mark.parametrize("has_absent_site", [False, True])
-def test_healthy_site_that_always_passes(monkeypatch, has_absent_site):
+@pytest.mark.parametrize("other_fault", [None, "absent site", "slow link"])
+def test_healthy_site_that_always_passes(monkeypatch, other_fault):
     simulation, choose_outcome = create_simulation(6, 2), early_turn.EarlyTurn.choose_outcome
-    if has_absent_site:
+    if other_fault == "slow link":
+        endpoint = simulation.links.endpoints[4][5]
+        endpoint.declared_bytes_per_s = endpoint.peer.declared_bytes_per_s = 1
+    elif other_fault == "absent site":
         simulation.stop_sites([5])
         simulation.loop.run_for(FAULT_MEMORY_S + 5)
     monkeypatch.setattr(

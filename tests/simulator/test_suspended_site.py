@@ -8,6 +8,7 @@ from parallax_walk.engine.consensus.watchdog import SilenceTimeouts
 from parallax_walk.protocol.records import Kind
 from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
+from tests.simulator.test_turn_endings import wait_for_event
 
 
 def suspend_repeatedly(simulation, site, count):
@@ -53,6 +54,19 @@ def test_site_that_runs_almost_half_the_time_keeps_its_turns():
     suspend_sites(simulation, [1], 4, 1.85, 1.5)
     authors = suspend_sites(simulation, [1], 8, 1.85, 1.5)
     check_known_bug(authors.count(1) >= len(authors) // 5 - 1 > 0, authors)
+
+
+@expect_failure("a stall within a visit excludes its site for the whole debt")
+def test_site_returns_soon_after_two_suspensions_within_its_visits():
+    simulation = ScriptedSimulation(5, walk=WalkSettings())
+    checker = simulation.checker
+    for _ in range(2):
+        assert any(wait_for_event(simulation, "visit_started") == 1 for _ in range(20))
+        suspend_sites(simulation, [1], 1, 1.85, 3)
+    position = checker.chosen[-1].position
+    is_in_time = simulation.loop.run_until(lambda: checker.last_update_positions[1] > position, 15)
+    assert simulation.loop.run_until(lambda: checker.last_update_positions[1] > position, 130)
+    check_known_bug(is_in_time)
 
 
 @pytest.mark.parametrize("suspended_count", [3, 5])

@@ -27,6 +27,10 @@ class _Allowance(NamedTuple):
 
     paid_at: float = -math.inf
     excluded_until: float = -math.inf
+    # The part of that which delays in its own visits allow, whatever has become of their cause.
+    visit_until: float = -math.inf
+    # Whether it has been suspended repeatedly since its last charge.
+    has_stalled: bool = False
 
 
 class _Turn(NamedTuple):
@@ -60,7 +64,7 @@ class ExclusionChecker:
             remaining_s = (until_ms - record.walk_time_ms) / 1000
             if remaining_s > 0 and self._hosts[holder.site].boot_id == holder.boot_id:
                 sites.add(holder.site)
-                allowed_s = self._allowances[holder].excluded_until - record.walk_time_ms / 1000
+                allowed_s = self._get_allowed_end(holder, record) - record.walk_time_ms / 1000
                 if remaining_s > allowed_s + ROUNDING_S:
                     raise ViolationError(
                         f"P5: site {holder.site} is excluded for {remaining_s:.0f} s in slot "
@@ -71,6 +75,18 @@ class ExclusionChecker:
         started_at = turn.started_at if turn and record.kind is Kind.MEMBERSHIP else now
         self._turns[record.hash] = _Turn(started_at, record.manifest_serial)
         return sites
+
+    def _get_allowed_end(self, holder: Holder, record: Record) -> float:
+        """An exclusion for repeated suspensions ends with them. A link's fault lasts longer."""
+        faults, allowance = self._faults, self._allowances[holder]
+        # The advertisement of the second suspension has reached every holder by the third.
+        if record.kind is Kind.UPDATE and faults.count_recent_suspensions(holder.site) >= 3:
+            self._allowances[holder] = allowance._replace(has_stalled=True)
+        is_over = allowance.has_stalled and not (
+            faults.is_recent(faults.get_own_fault_time(holder.site))
+            or holder.site in self._simulation.links.impaired_at
+        )
+        return allowance.visit_until if is_over else allowance.excluded_until
 
     def _add_charge(self, holder: Holder, record: Record, turn: _Turn | None) -> None:
         """Apply the documented rule to the longest delay that the turn can have had."""
@@ -88,7 +104,14 @@ class ExclusionChecker:
         if not (has_slow_visit or has_fault or self._has_only_slow_links(site)):
             exclusion_s = 0.0
         excluded_until = max(previous.excluded_until, now_s + exclusion_s)
-        self._allowances[holder] = _Allowance(now_s + (1 + is_repeated) * debt_s, excluded_until)
+        visit_until = previous.visit_until
+        has_visit_fault = has_slow_visit or faults.is_recent(self._hosts[site].trainer_hung_until)
+        is_stable = faults.count_recent_suspensions(site) < 2
+        is_chargeable = previous.paid_at > now_s or delay_s > MAX_UNCERTAIN_DELAY_S + FREE_DELAY_S
+        if site == record.author and (has_visit_fault or (is_stable and is_chargeable)):
+            visit_until = excluded_until
+        paid_at = now_s + (1 + is_repeated) * debt_s
+        self._allowances[holder] = _Allowance(paid_at, excluded_until, visit_until)
 
     def _get_max_delay_s(
         self, site: int, record: Record, turn: _Turn | None, has_stalled: bool
@@ -101,8 +124,7 @@ class ExclusionChecker:
             return math.inf if is_own_visit else MAX_UNCERTAIN_DELAY_S
         turn_s = self._simulation.loop.now - turn.started_at
         turn_s *= self._simulation.machines[record.author].clock_rate
-        if site == record.author and self._faults.suspended_at[site] >= turn.started_at:
-            # Its clock may have jumped.
+        if site == record.author and self._faults.jumped_at[site] >= turn.started_at:
             return math.inf
         if has_stalled:
             return MAX_UNCERTAIN_DELAY_S + (turn_s if site == record.author else 0.0)

@@ -3,7 +3,8 @@
 A silent cut holds frames back, as TCP does, until it heals or the connection times out.
 """
 
-from collections.abc import Iterable, Mapping
+import math
+from collections.abc import Iterable, Mapping, Set
 from heapq import heappop, heappush
 from itertools import count
 from random import Random
@@ -95,6 +96,20 @@ class SimulatedLinks:
             for neighbor, endpoint in self.endpoints[site].items()
             if neighbor not in inside
         ]
+
+    def get_widest_rate(self, site: int, targets: Set[int], count: int) -> float:
+        """Return the highest declared rate at which working links reach `count` of `targets`."""
+        queue, reached = [(-math.inf, site)], set[int]()
+        while queue:
+            negative_rate, item = heappop(queue)
+            if item not in reached:
+                reached.add(item)
+                if len(reached & targets) >= count:
+                    return -negative_rate
+                for neighbor, end in self.endpoints[item].items():
+                    if self._is_healthy(end):
+                        heappush(queue, (max(negative_rate, -end.declared_bytes_per_s), neighbor))
+        return 0.0
 
     def set_cut(self, directions: Iterable[Endpoint], is_cut: bool) -> None:
         for endpoint in directions:

@@ -148,7 +148,7 @@ class Simulation:
         host = self.hosts[site]
         if is_paused and host.backlog is None:
             host.backlog = []
-            self.checker.faults.record_change()
+            self.checker.faults.record_pause(site)
         elif not is_paused and host.backlog is not None:
             backlog, host.backlog = host.backlog, None
             self.checker.faults.record_suspension(site)

@@ -10,6 +10,7 @@ from parallax_walk.testbed.checks.checker import check_median_age, get_age_ratio
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.exclusions import MAX_SLOWDOWN
 from parallax_walk.testbed.simulator.fault_times import FAULT_MEMORY_S, FaultTimes
+from parallax_walk.testbed.simulator.history import get_required_vote_count
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.thresholds import get_max_wait_turns
 from parallax_walk.testbed.simulator.world import World
@@ -95,9 +96,11 @@ class SlownessChecker:
         # The walk's own median follows slowly when all visits become longer.
         median_s = min([median_s, *(visit_s for _, visit_s in self._updates[site])])
         endpoints = [end for ends in simulation.links.endpoints for end in ends.values()]
-        min_rate = min((end.declared_bytes_per_s for end in endpoints), default=math.inf)
-        if len(self._hosts) * simulation.schedule.parameter_count / min_rate > median_s:
-            # The slowest link cannot carry the diffs of a round.
+        acceptors = self._hosts[site].engine.replica.anchor.child_acceptors
+        count = get_required_vote_count(acceptors)
+        rate = simulation.links.get_widest_rate(site, dict(acceptors).keys(), count)
+        if len(self._hosts) * simulation.schedule.parameter_count > rate * median_s:
+            # The best paths to a quorum cannot carry the diffs of a round.
             return math.inf
         delay_s = TURNAROUND_LINK_COUNT * max((end.delay_s for end in endpoints), default=0.0)
         return (simulation.get_visit_s(site) + delay_s) / median_s
