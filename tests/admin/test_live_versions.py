@@ -42,7 +42,10 @@ async def damage_until_paused(cluster):
     await cluster.apply_change("set", *assignments, "walk.paused=false")
     await cluster.wait_for_status("s000", lambda s: s.step > status.step)
     await cluster.apply_change("set", "training.learning_rate=0.003")
-    status = await cluster.wait_for_status("s000", lambda s: s.pause_cause == "damaged_versions")
+    # The pause follows the certified record, and the held versions the witnessed one.
+    status = await cluster.wait_for_status(
+        "s000", lambda s: s.pause_cause == "damaged_versions" and s.consecutive_held_count >= 3
+    )
     versions = await cluster.run_command("versions", "--url", cluster.get_api_url("s000"))
     assert {item["step"] for item in versions}.isdisjoint(
         item.step for item in status.held_versions
