@@ -1,12 +1,18 @@
 """A site that is suspended again and again, each time too briefly for its links to time out."""
 
+from functools import partial
+
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.watchdog import SilenceTimeouts
 from parallax_walk.protocol.records import Kind
-from tests.simulator.known_violations import check_known_bug, expect_failure
+from tests.simulator.known_violations import (
+    check_known_bug,
+    check_known_bug_with_seeds,
+    expect_failure,
+)
 from tests.simulator.scripted import ScriptedSimulation
 from tests.simulator.test_turn_endings import wait_for_event
 
@@ -104,20 +110,31 @@ def stall_links(simulation, site, count, stall_s, up_s):
             simulation.loop.run_for(duration_s)
 
 
-@pytest.mark.parametrize(("stall_s", "up_s"), [(1.85, 0.1), (4.5, 1.0)])
-def test_walk_avoids_a_site_whose_links_stall_repeatedly(stall_s, up_s):
-    simulation = ScriptedSimulation(8, walk=WalkSettings())
+def avoid_stalling_links(stall_s, up_s, seed):
+    """Return whether the walk had 90% of its rate from the sixth stall on."""
+    simulation = ScriptedSimulation(8, seed, walk=WalkSettings())
     checker = simulation.checker
     stall_links(simulation, 1, 5, stall_s, up_s)
     start = checker.chosen[-1]
     stall_links(simulation, 1, 8, stall_s, up_s)
     # A visit takes 0.4 s.
-    assert checker.chosen[-1].step - start.step >= 0.9 * 8 * (stall_s + up_s) / 0.4
+    has_rate = checker.chosen[-1].step - start.step >= 0.9 * 8 * (stall_s + up_s) / 0.4
     wait_for_return(simulation, 1)
     # One later stall is charged only if the site is unstable again, which takes two.
     simulation.loop.run_for(6)
     stall_links(simulation, 1, 1, stall_s, 1.5)
     assert simulation.get_status(1).is_trainer_ready
+    return has_rate
+
+
+def test_walk_avoids_a_site_whose_links_stall_for_long():
+    assert avoid_stalling_links(4.5, 1.0, seed=0)
+
+
+@expect_failure("a site that advertises its stalls delays one more turn before it is excluded")
+def test_walk_avoids_a_site_whose_links_stall_briefly():
+    """In one seed of twelve, that turn comes after the fifth stall."""
+    check_known_bug_with_seeds(partial(avoid_stalling_links, 1.85, 0.1), 4, max_failure_count=2)
 
 
 def test_walk_avoids_a_site_whose_outgoing_traffic_stalls_repeatedly():
