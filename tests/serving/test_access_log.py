@@ -278,3 +278,12 @@ def test_expired_key_is_refused_and_named(start_server):
     assert [server.post_completion(item).status for item in (headers, ANALYST)] == [200, 401]
     [record] = list_records(server, "refusal")
     assert (record.identity[:8], record.error) == ("key:old#", "expired_api_key")
+
+
+def test_request_that_an_interrupted_merge_left_in_two_files_is_read_once(tmp_path):
+    record = AccessRecord(datetime.now(UTC), "a", "127.0.0.1", "/")
+    finished = msgspec.structs.replace(record, status=200)
+    lines = b"".join(msgspec.json.encode(item) + b"\n" for item in (record, finished))
+    for number in (1, 2):
+        (tmp_path / f"query-{number:09d}.jsonl").write_bytes(lines)
+    assert list(read_records(tmp_path, "query", pytest.fail)) == [finished]

@@ -3,6 +3,8 @@
 import os
 import socket
 import threading
+import time
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -75,6 +77,31 @@ def test_removal_of_the_last_key_outlasts_a_restart(
     write_keys(config_path)
     (directory / "keys-required").unlink()
     assert get_statuses(start_server(**options), "unknown") == [200]
+
+
+def test_marker_that_is_moved_with_the_log_is_written_again(start_server, config_path, tmp_path):
+    write_keys(config_path, first="operator")
+    server = start_server(source_file=str(config_path), access_log_directory=str(tmp_path / "log"))
+    marker, deadline = tmp_path / "log" / "keys-required", time.monotonic() + 20
+    for _ in range(2):
+        while get_statuses(server, "first") == [200] and not marker.exists():
+            assert time.monotonic() < deadline
+        marker.unlink()
+
+
+def test_node_without_keys_opens_once_its_log_directory_is_readable(start_server, monkeypatch):
+    exists = Path.exists
+
+    def refuse_marker(path):
+        if path.name == "keys-required":
+            raise PermissionError
+        return exists(path)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "exists", refuse_marker)
+        server = start_server()
+        assert get_statuses(server, "unknown") == [503]
+    assert get_statuses(server, "unknown") == [200]
 
 
 def test_keys_work_again_once_a_link_names_the_earlier_file(start_server, config_path):

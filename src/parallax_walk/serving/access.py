@@ -81,15 +81,16 @@ class KeyMarker:
         self.path = Path(config.access_log_directory, "keys-required")
         self._write: Future[bool] | None = None
 
-    def is_stored(self) -> bool:
+    def is_stored(self) -> bool | None:
+        """Return None if the directory cannot be read."""
         try:
             return self.path.exists()
         except OSError:
-            return True
+            return None
 
     async def store_marker(self) -> None:
-        """Write the file once. After a failure, the next call tries again."""
-        if self._write is None or (self._write.done() and not self._write.result()):
+        """Write the file if it is missing, as after the log's files were moved to an archive."""
+        if self._write is None or self._write.done():
             # The process can be at its limit of threads.
             with suppress(RuntimeError):
                 self._write = write = start_call(self._write_file)
@@ -123,7 +124,8 @@ class Authenticator:
 
             self._tokens = TokenVerifier(config.oidc)
         self._marker = KeyMarker(config)
-        self._requires_key = bool(config.keys or config.oidc) or self._marker.is_stored()
+        self._is_marked = self._marker.is_stored()
+        self._requires_key = bool(config.keys or config.oidc or self._is_marked)
         self._has_load_error = self._is_check_overdue = False
         self._checked_at = time.monotonic()
         self._set_keys(config.keys)
@@ -132,12 +134,21 @@ class Authenticator:
             self._keys = ReloadedValue([source_file], partial(self._load_keys, Path(source_file)))
 
     async def store_requirement(self) -> None:
-        if self._requires_key:
+        if self._identities or self._tokens is not None:
             await self._marker.store_marker()
 
     async def authenticate_request(self, request: web.Request) -> Principal:
         """Set IDENTITY_KEY, except for the local users of a node without keys."""
         await self._reload_keys()
+        if not self._requires_key and self._is_marked is None:
+            self._is_marked = await asyncio.to_thread(self._marker.is_stored)
+            if self._is_marked is None:
+                message = (
+                    "this site cannot read api.access_log_directory, which shows whether it "
+                    "requires a key; its operator can run `parallax doctor`"
+                )
+                raise ApiError(503, "node_unavailable", message)
+            self._requires_key |= self._is_marked
         if not self._requires_key:
             check_local_request(request)
             return self._principals["local", ""]

@@ -18,6 +18,8 @@ from parallax_walk.serving.durable_files import sync_directory
 Category = Literal["query", "download", "operator", "refusal"]
 CATEGORIES: tuple[Category, ...] = get_args(Category)
 FILES_PER_CATEGORY = 16
+# A merge during a read, or an interrupted one, repeats lines of this many of the oldest files.
+MERGED_FILE_COUNT = 3
 
 
 class AccessRecord(msgspec.Struct, omit_defaults=True):
@@ -130,6 +132,7 @@ def read_records(
 ) -> Iterator[AccessRecord]:
     """Yield the last state of each request in the order of completion, and then the unfinished."""
     unfinished: dict[str, AccessRecord] = {}
+    oldest_paths, finished_ids = set(list_files(directory, category)[:MERGED_FILE_COUNT]), set()
     corrected_ids = {
         record.id
         for _, line in _read_lines(directory, category)
@@ -138,9 +141,13 @@ def read_records(
     for location, line in _read_lines(directory, category):
         if (record := _decode_record(line)) is None:
             report_damage("line {} of {} is damaged or incomplete".format(*location))
+        elif record.id in finished_ids:
+            continue
         elif record.is_correction or record.id not in corrected_ids:
             unfinished[record.id] = record
             if record.status is not None:
+                if location[1] in oldest_paths:
+                    finished_ids.add(record.id)
                 yield unfinished.pop(record.id)
     yield from unfinished.values()
 
