@@ -51,6 +51,7 @@ A modeled year has 5,000 notes, 50 a night and a removal each week. Every run en
 | 200,000 CSV notes, at `573bf4e5` | 12.6, 14.2, 16.9 | 14.6, 14.5, 15.1 |
 | 200,000 FHIR notes, at `573bf4e5` | 15.0, 11.3, 11.7 | 14.5, 14.3, 12.6 |
 | 2,000,000 CSV notes, at `c2acafc9` | 185, 149 | 179, 194 |
+| 500,000 CSV notes of 50,000 patients, at `1b291c1e`, alternately on an otherwise idle virtual machine whose speed varied by half | 47, 44, 67 | 46, 59, 52 |
 
 Runs of one program differ by up to a third, so these do not show whether the cost is below a tenth. An import after a removal,
 which hashes the other spellings of each new number, was not timed.

@@ -1,7 +1,6 @@
 import shutil
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
 
 from tests.serving.fakes import FakeBackend, FakeInference, ServerThread
 
@@ -23,6 +22,9 @@ def chromium_path():
 
 @pytest.fixture
 def page(chromium_path):
+    # The tests of the dependencies' lower bounds run without playwright.
+    from playwright.sync_api import expect, sync_playwright
+
     expect.set_options(timeout=60_000)
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(executable_path=chromium_path).new_page()
