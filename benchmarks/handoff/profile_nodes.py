@@ -7,6 +7,7 @@ Only the measured time of the scenario counts. The profiler adds about 5% to the
 """
 
 import argparse
+import gc
 import json
 import os
 import signal
@@ -26,13 +27,24 @@ SAMPLE_INTERVAL_S = 0.004
 DIRECTORY_VARIABLE = "PROFILE_DIRECTORY"
 
 
+def get_thread_frames():
+    """CPython 3.11 can deadlock if a garbage collection runs within `sys._current_frames`."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        return sys._current_frames()
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
 def run_profiled_node(config):
     """Append each stack to a file of this process, with its Unix time and CPU seconds."""
     file = (Path(os.environ[DIRECTORY_VARIABLE]) / f"{os.getpid()}.stacks").open("ab", 0)
     cpu_times = Counter()
 
     def record_sample(_, main_frame):
-        frames = sys._current_frames() | {threading.get_ident(): main_frame}
+        frames = get_thread_frames() | {threading.get_ident(): main_frame}
         for thread in threading.enumerate():
             # After a fork, the main thread still has the `native_id` of its parent.
             thread_id = os.getpid() if thread is threading.main_thread() else thread.native_id
