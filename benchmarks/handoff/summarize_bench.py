@@ -18,10 +18,13 @@ from collections import Counter
 from pathlib import Path
 from statistics import mean
 
+import msgspec
 import numpy as np
 import psutil
 
 from benchmarks.handoff.token_times import collect_samples
+from parallax_walk.testbed.checks.history import FiredFault
+from parallax_walk.testbed.save_delays import summarize_save_delays
 from parallax_walk.testbed.scenario import load_scenario
 
 INTERVAL_S = 20
@@ -122,6 +125,18 @@ def summarize_reads(reads, duration_s):
     )
 
 
+def summarize_saves(events, history, ledger, duration_s):
+    """Uses no figure of the report, which earlier releases lack."""
+    faults = [msgspec.convert(item, FiredFault) for item in history if item["event"] == "fault"]
+    updates = {(row["epoch"], row["slot"]) for row in ledger if row["kind"] == "update"}
+    figures = summarize_save_delays(events, faults, updates, duration_s)
+    delays = " ".join(format_number(figures[f"save_delay_s_p{x}"]) for x in (50, 90, 99))
+    yield (
+        f"record to saved, s (p50 p90 p99) {delays} of {figures['save_delay_count']}; "
+        f"never saved, by receiver: {format_items(figures['unsaved_updates_by_receiver'])}"
+    )
+
+
 def summarize_versions(events):
     parts = []
     for name in ("staged", "stored", "evaluated", "published", "held"):
@@ -180,6 +195,8 @@ def summarize_run(output_directory, scenario, cpu_samples):
     yield "warnings: " + format_items(dict(warnings.most_common(4)))
     yield from summarize_fetch_timeouts(events)
     yield from summarize_slots(events, scenario)
+    ledger = read_lines(output_directory / "ledger.jsonl")
+    yield from summarize_saves(events, history, ledger, scenario.duration_s)
 
 
 def main():

@@ -14,6 +14,7 @@ import msgspec
 import psutil
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.protocol.records import Kind
 from parallax_walk.testbed import report
 from parallax_walk.testbed.checks.checker import find_violations
 from parallax_walk.testbed.checks.evaluation import measure_losses
@@ -24,6 +25,7 @@ from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.cluster.usage import Usage, UsageMeter, read_node_counters
 from parallax_walk.testbed.faults.injector import FaultInjector
 from parallax_walk.testbed.readers import run_readers
+from parallax_walk.testbed.save_delays import summarize_save_delays
 from parallax_walk.testbed.scenario import Scenario
 
 PROGRESS_INTERVAL_S = 10.0
@@ -161,6 +163,7 @@ def write_results(
     )
     (output_directory / "ledger.jsonl").write_bytes(encode_lines(ledger_lines))
     walk = report.summarize_walk(scenario, history, records)
+    updates = {(record.epoch, record.slot) for record in records if record.kind is Kind.UPDATE}
     result = {
         "scenario": scenario.name,
         "private": manifest.training.privacy.enabled,
@@ -168,6 +171,7 @@ def write_results(
         "duration_s": scenario.duration_s,
         "violations": find_violations(scenario, manifest, history, ledger),
         **walk,
+        **summarize_save_delays(history.events, history.faults, updates, scenario.duration_s),
         **report.summarize_visits(manifest, history, records, scenario.duration_s),
         **report.summarize_publication(history),
         **report.summarize_reads(history),
