@@ -11,6 +11,12 @@ from msgspec.structs import replace
 from parallax_walk.engine import messages
 from parallax_walk.engine.checkpoints.messages import StartNotice
 from parallax_walk.engine.consensus.writer import MAX_UNWRITTEN_ROW_COUNT
+from parallax_walk.engine.log.backup_messages import (
+    BackupCheckRequest,
+    SnapshotChunk,
+    SnapshotNotice,
+    SnapshotRequest,
+)
 from parallax_walk.engine.log.messages import (
     DiffBackupRequest,
     DiffRequest,
@@ -131,7 +137,12 @@ class FuzzedNetwork:
         holder = simulation.hosts[site].engine.context.holder
         network.send(peer, BackupSummary(record.step, record.weights_hash, frozenset([holder])))
         network.send(peer, BackupsRevoked(holder.boot_id))
-        network.send(peer, WeightsBackupRequest(simulation.hosts[site].engine.replica.committed))
+        committed = simulation.hosts[site].engine.replica.committed
+        network.send(peer, WeightsBackupRequest(committed))
+        network.send(peer, SnapshotRequest(committed, (site,)))
+        network.send(peer, SnapshotNotice(committed, 1))
+        network.send(peer, SnapshotChunk(committed.anchor.weights_hash, 0, memoryview(b"damaged")))
+        network.send(peer, BackupCheckRequest(0))
         simulation.loop.run_for(1)
 
     def choose_frame(self, message_type):

@@ -231,7 +231,8 @@ def list_surviving_slots(simulation):
 
 
 def test_checker_catches_a_save_after_an_update_without_a_backup(monkeypatch):
-    monkeypatch.setattr(backups, "_list_sufficient_holders", lambda *_: iter([frozenset()]))
+    evidence = backups.Evidence(frozenset(), 0)
+    monkeypatch.setattr(backups, "_list_evidence", lambda *_: iter([evidence]))
     monkeypatch.setattr(BackupTracker, "request_backups", lambda *_: None)
     with pytest.raises(ViolationError, match="has no backup outside the log"):
         create_simulation(17).wait_for_saves(60)

@@ -6,7 +6,7 @@ import msgspec
 
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol import inputs, outputs
-from parallax_walk.protocol.environment import Process
+from parallax_walk.protocol.environment import DEFAULT_BACKUP_DESIGN, Process
 from parallax_walk.protocol.forks import is_conflict
 from parallax_walk.protocol.holder import can_take_token
 from parallax_walk.protocol.inventory import Inventory
@@ -55,6 +55,7 @@ class Site:
         self.manifest_serial = self.time = 0
         self.is_connected = self.can_write = True
         self.max_protocol_level = 1
+        self.backup_design = DEFAULT_BACKUP_DESIGN
         # While False, durable outputs wait, and a restart loses the changes.
         self.finishes_writes = True
         self.stores_weights = self.stores_diffs = self.expects_saves = True

@@ -15,6 +15,7 @@ from parallax_walk.engine.upgrades import Upgrades
 from parallax_walk.engine.visits.backoff import VisitBackoff
 from parallax_walk.protocol import quorums
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.environment import BackupDesign
 from parallax_walk.protocol.records import Certificate, Holder, MemberList, Record, Voter
 from parallax_walk.protocol.verification import verify_certificate
 from parallax_walk.walk.tour import TourOrders
@@ -24,8 +25,14 @@ class Context:
     """`request_poll` asks for a pass in which every component acts on the current state."""
 
     def __init__(
-        self, host: Host, site: int, manifest: Manifest, request_poll: Callable[[], None]
+        self,
+        host: Host,
+        site: int,
+        manifest: Manifest,
+        request_poll: Callable[[], None],
+        backup_design: BackupDesign,
     ) -> None:
+        self.backup_design = backup_design
         self.host = host
         self.site = site
         self.set_manifest(manifest)

@@ -6,6 +6,7 @@ import msgspec
 
 from parallax_walk.config.manifest import ManifestIdentifier
 from parallax_walk.engine.checkpoints.messages import CheckpointMessage
+from parallax_walk.engine.log.backup_messages import BackupMessage
 from parallax_walk.engine.log.messages import LogMessage
 from parallax_walk.engine.reservations.messages import ReservationMessage
 from parallax_walk.errors import InvalidMessageError, UnknownTagError
@@ -217,6 +218,7 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | EvaluationReports
     | ReservationMessage
     | LogMessage
+    | BackupMessage
     | PauseNotice
     | TreeRequest
     | TreeReply

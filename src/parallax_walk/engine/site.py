@@ -55,6 +55,7 @@ from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import has_quorum
+from parallax_walk.protocol.environment import DEFAULT_BACKUP_DESIGN, BackupDesign
 from parallax_walk.protocol.inputs import ReceiveProposal
 from parallax_walk.protocol.records import Kind
 from parallax_walk.walk.bounds import get_max_excluded_turns
@@ -69,7 +70,12 @@ class SiteEngine:
     """`signed_manifest` is the configured one. A newer one in the store takes precedence."""
 
     def __init__(
-        self, host: Host, site_id: str, signed_manifest: bytes, retained_version_count: int = 4
+        self,
+        host: Host,
+        site_id: str,
+        signed_manifest: bytes,
+        retained_version_count: int = 4,
+        backup_design: BackupDesign = DEFAULT_BACKUP_DESIGN,
     ) -> None:
         manifest, signed_manifest = load_newest_manifest(host, signed_manifest)
         site_ids = [site.site_id for site in manifest.sites]
@@ -81,7 +87,8 @@ class SiteEngine:
         self._polled_at, self._save_started_at = host.clock.get_time(), float("-inf")
         self._save_hashes: Set[bytes] = set()
         self._save_slot = 0
-        self.context = context = Context(host, site_ids.index(site_id), manifest, self.request_poll)
+        site = site_ids.index(site_id)
+        self.context = context = Context(host, site, manifest, self.request_poll, backup_design)
         self.weights = weights = WeightStore(context)
         self.replica = replica = Replica(context, weights)
         self.diff_pool = pool = DiffPool(context, weights.files)
@@ -177,6 +184,8 @@ class SiteEngine:
         self.context.log_event(events.NodeStarted(slot=self.replica.anchor.slot))
         self.manifests.store_manifest()
         self.replica.start()
+        if self.context.backup_design is not BackupDesign.DIFFS:
+            self._link_state.advertise_extensions(has_snapshots=True)
         self._advertise()
         self.request_poll()
 

@@ -20,6 +20,7 @@ from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.node.asyncio_host import AsyncioHost, open_store
 from parallax_walk.node.backend import SiteBackend
+from parallax_walk.node.backup_design import read_backup_design
 from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.consent import Consent, record_enrolment, store_enrolment
 from parallax_walk.node.enrolment_backup import EnrolmentBackup
@@ -81,7 +82,10 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         store = stack.enter_context(closing(open_store(config, signed_manifest)))
         host = AsyncioHost(config, store)
         stack.callback(_close_host, host)
-        site = SiteEngine(host, config.site_id, signed_manifest, config.retained_version_count)
+        version_count = config.retained_version_count
+        site = SiteEngine(
+            host, config.site_id, signed_manifest, version_count, read_backup_design()
+        )
         host.is_log_site = lambda: site.replica.is_acceptor_site or site.diff_log.is_following
         manifest = site.context.manifest
         chain = load_site_chain(config.certificate_file)

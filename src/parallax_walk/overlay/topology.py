@@ -59,6 +59,8 @@ class AdvertisementExtensions(msgspec.Struct, frozen=True, omit_defaults=True):
     # This process has found its state wiped or restored, or has spent privacy budget although it
     # had no record after genesis. Otherwise a site without state may be a newly enrolled one.
     may_have_run: bool = False
+    # This process requests, sends and stores the snapshots of witness rounds.
+    has_snapshots: bool = False
 
 
 def decode_extensions(advertisement: Advertisement) -> AdvertisementExtensions:

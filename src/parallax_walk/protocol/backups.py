@@ -1,14 +1,16 @@
 """Which records may become final under lookahead: those whose weights survive the whole log.
 
 Saves and publications wait for a witness round, and a round waits for `may_witness`. The evidence
-is a chain of receipts from outside the log. A receipt counts only while the process that gave it
-is a running member, so it ends with a removal, a wipe, a restore or any other stop.
-See journal/diff-backups.md and models/diff_backups.pml.
+is a receipt from outside the log for complete weights, and one for each later diff. A receipt
+counts only while the process that gave it is a running member, so it ends with a removal, a wipe,
+a restore or any other stop.
+See journal/backup-evidence.md, journal/round-snapshots.md and models/diff_backups.pml.
 """
 
 from collections.abc import Iterator, Mapping, Set
+from typing import NamedTuple
 
-from parallax_walk.protocol.environment import Environment
+from parallax_walk.protocol.environment import BackupDesign, Environment
 from parallax_walk.protocol.messages import BackupSummary
 from parallax_walk.protocol.outputs import Ready
 from parallax_walk.protocol.records import Holder, Record
@@ -19,6 +21,13 @@ from parallax_walk.protocol.state import Backup, ReplicaState
 MAX_FULL_LOG_MEMBER_COUNT = 16
 # The evidence that a site keeps: for this many steps, and this many backups of each.
 MAX_STEP_COUNT, MAX_BACKUP_COUNT = 1024, 8
+
+
+class Evidence(NamedTuple):
+    """The disks of `holders` rebuild the weights, from their backups of `min_step` and later."""
+
+    holders: frozenset[Holder]
+    min_step: int
 
 
 def has_full_log(members: Set[int]) -> bool:
@@ -32,11 +41,23 @@ def needs_backups(state: ReplicaState, environment: Environment) -> bool:
 
 def may_witness(state: ReplicaState, environment: Environment, record: Record) -> bool:
     """A round for a record that is witnessed already only renews leases."""
-    return (
-        not needs_backups(state, environment)
-        or record.rank <= state.witnessed.rank
-        or next(_list_sufficient_holders(state, environment, record), None) is not None
-    )
+    if not needs_backups(state, environment) or record.rank <= state.witnessed.rank:
+        return True
+    if environment.backup_design is BackupDesign.REQUIRED_SNAPSHOTS:
+        return has_single_disk_backup(state, environment, record)
+    return next(_list_evidence(state, environment, record), None) is not None
+
+
+def has_single_disk_backup(state: ReplicaState, environment: Environment, record: Record) -> bool:
+    """Return whether one disk outside the log is known to have exactly the weights of `record`."""
+    _, backups = next(trace_backups(state, environment, record))
+    return any(item.base_hash is None and len(item.holders) <= 1 for item in backups)
+
+
+def find_evidence(state: ReplicaState, environment: Environment, record: Record) -> Evidence | None:
+    """Return the evidence for `record` that depends on the fewest disks."""
+    evidence = _list_evidence(state, environment, record)
+    return min(evidence, key=lambda item: len(item.holders), default=None)
 
 
 def list_excluded_sites(state: ReplicaState, environment: Environment, record: Record) -> set[int]:
@@ -108,13 +129,13 @@ def share_evidence(ready: Ready, environment: Environment, record: Record) -> bo
     state = ready.state
     if not needs_backups(state, environment):
         return False
-    holders = min(_list_sufficient_holders(state, environment, record), key=len, default=None)
-    if holders:
+    evidence = find_evidence(state, environment, record)
+    if evidence and (holders := evidence.holders):
         record_backup(ready, record.step, record.weights_hash, Backup(None, holders))
         sites = _list_log_sites(record) | _list_log_sites(state.latest.chain.tail)
         summary = BackupSummary(record.step, record.weights_hash, holders)
         ready.send_now(sites - {state.holder.site}, summary)
-    return holders is not None
+    return evidence is not None
 
 
 def _list_log_sites(record: Record) -> set[int]:
@@ -122,17 +143,19 @@ def _list_log_sites(record: Record) -> set[int]:
     return {*record.child_acceptor_sites, *learners}
 
 
-def _list_sufficient_holders(
+def _list_evidence(
     state: ReplicaState, environment: Environment, record: Record
-) -> Iterator[frozenset[Holder]]:
+) -> Iterator[Evidence]:
     """Yield sets of processes whose disks rebuild exactly the weights of `record`.
 
     Later weights would not do: a replacement can continue only from a record that it knows.
     """
     holders = frozenset[Holder]()
-    for _, backups in trace_backups(state, environment, record):
+    for step, backups in trace_backups(state, environment, record):
         if complete := [item.holders for item in backups if item.base_hash is None]:
-            yield holders | (smallest := min(complete, key=len))
+            # A summary of several disks does not name the step of its complete weights.
+            smallest = min(complete, key=len)
+            yield Evidence(holders | smallest, step if len(smallest) <= 1 else 0)
             if len(smallest) <= 1:
                 return
         diffs = [item for item in backups if item.base_hash]

@@ -1,11 +1,28 @@
 """The facts that the rules read from outside their state. Reading one changes nothing."""
 
 from collections.abc import Iterable, Sequence, Set
+from enum import StrEnum
 from typing import NamedTuple, Protocol
 
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.inventory import Inventory
 from parallax_walk.protocol.records import MemberList
+
+
+class BackupDesign(StrEnum):
+    """How the weights get outside the log. journal/round-snapshots.md compares the designs."""
+
+    # A round waits for a snapshot of its weights while those are quick, and else counts diffs.
+    SNAPSHOTS = "snapshots"
+    # Saves come sooner by the time of one snapshot, and the links carry fewer bytes. It is off
+    # because a save then depends on up to 128 single diffs. Select it to measure that difference.
+    DIFFS = "diffs"
+    # No save depends on a single diff. It is off because each round then waits for a download,
+    # however slow. Select it only if the links carry the weights within a second.
+    REQUIRED_SNAPSHOTS = "required_snapshots"
+
+
+DEFAULT_BACKUP_DESIGN = BackupDesign.DIFFS
 
 
 class Process(NamedTuple):
@@ -35,6 +52,9 @@ class Environment(Protocol):
 
     @property
     def max_protocol_level(self) -> int: ...
+
+    @property
+    def backup_design(self) -> BackupDesign: ...
 
     @property
     def site_keys(self) -> Sequence[Sequence[bytes]]:

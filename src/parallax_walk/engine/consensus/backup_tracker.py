@@ -13,15 +13,21 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from parallax_walk.engine import events
+from parallax_walk.engine.consensus.backup_snapshots import (
+    MAX_BACKOFF_EXPONENT,
+    SnapshotRequester,
+    get_weights_timeout_s,
+)
+from parallax_walk.engine.consensus.backup_transfer import list_outside_sites
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.backup_messages import BackupCheckRequest
 from parallax_walk.engine.log.diff_log import MAX_LAG_COUNT
 from parallax_walk.engine.log.diff_pool import DiffPool
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.log.recipients import has_full_log, has_log, is_outpaced, list_log_sites
-from parallax_walk.engine.weights.fetcher import ENCODED_BYTES_PER_S
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
-from parallax_walk.protocol.backups import list_excluded_sites, needs_backups, trace_backups
+from parallax_walk.protocol.backups import find_evidence, needs_backups, trace_backups
 from parallax_walk.protocol.inputs import RecordBackup
 from parallax_walk.protocol.learning import get_row
 from parallax_walk.protocol.records import Holder, LedgerRow, Record
@@ -29,9 +35,7 @@ from parallax_walk.protocol.saves import get_diff_hash
 from parallax_walk.protocol.state import Backup
 
 # The wait for a receipt, beside the time of the transfer. It doubles with each request.
-RECEIPT_TIMEOUT_S, MAX_BACKOFF_EXPONENT = 0.3, 4
-# The same for complete weights. Each further request takes an acceptor's compute thread.
-WEIGHTS_TIMEOUT_S = 1.0
+RECEIPT_TIMEOUT_S = 0.3
 # After this long without a backup of one diff, a site stores complete weights instead.
 MAX_DIFF_WAIT_S = 3.0
 # The oldest updates without a backup for which requests are sent at a time.
@@ -42,6 +46,8 @@ BACKUP_SITE_COUNT = 4
 FORWARDING_TIMEOUT_S = 3.0
 # Without a new certificate, the evidence is searched for gaps at most this often.
 SEARCH_INTERVAL_S = 0.05
+# The backups on which the witnessed record depends are reread at this interval.
+CHECK_INTERVAL_S = 5.0
 # A witness round carries at most this many ledger rows.
 MAX_ROW_COUNT = 64
 
@@ -73,7 +79,8 @@ class BackupTracker:
         self._hashes: dict[int, bytes] = {}
         # By step, newest first.
         self._gaps: dict[int, _Gap] = {}
-        self._searched_at = -math.inf
+        self._searched_at, self._checked_at = -math.inf, context.get_time()
+        self.snapshots = SnapshotRequester(context, replica)
         # The recent rows that no author or receiver outside the log stores.
         self._rows: deque[LedgerRow] = deque(maxlen=MAX_ROW_COUNT)
         # The steps of the anchor's line whose weights had backups at the last search.
@@ -115,13 +122,16 @@ class BackupTracker:
         if not (is_needed and was_coordinator):
             # A new coordinator first waits for the receipts that the sites repeat to it.
             self._gaps, self.backed_up_steps = {}, range(0)
+            self.snapshots.cancel_request()
         if not is_needed or now - self._searched_at < SEARCH_INTERVAL_S:
             return
+        if now - self._checked_at >= CHECK_INTERVAL_S:
+            self._request_checks()
         self._searched_at, are_diffs_enough = now, self._search_gaps()
         if not self._gaps:
             self._weights_requested_at, self._weights_request_count = -math.inf, 0
             return
-        if not (sites := self._list_outside_sites()):
+        if not (sites := list_outside_sites(self._context, replica)):
             return
         waited_s = now - self._gaps[min(self._gaps)].opened_at
         if waited_s > (MAX_DIFF_WAIT_S if are_diffs_enough else RECEIPT_TIMEOUT_S):
@@ -132,6 +142,12 @@ class BackupTracker:
         steps = [step for step in reversed(self._gaps) if step > min_step and step in self._updates]
         for step in steps[:MAX_REQUEST_COUNT]:
             self._request_diff(self._updates[step], self._gaps[step], sites)
+
+    def _request_checks(self) -> None:
+        state, self._checked_at = self._replica.state, self._context.get_time()
+        if evidence := find_evidence(state, self._replica.environment, state.witnessed):
+            sites = {holder.site for holder in evidence.holders}
+            self._context.network.multicast(sites, BackupCheckRequest(evidence.min_step))
 
     def _search_gaps(self) -> bool:
         """Update `_gaps`, and return whether diffs close them at less cost than all weights."""
@@ -193,22 +209,12 @@ class BackupTracker:
 
     def _request_weights(self, outside_sites: set[int]) -> None:
         context, now, count = self._context, self._context.get_time(), self._weights_request_count
-        size, rate = context.snapshot_size, context.network.slowest_bytes_per_s
-        timeout_s = WEIGHTS_TIMEOUT_S + 2 * (size / rate + size / ENCODED_BYTES_PER_S)
-        timeout_s *= 2 ** min(max(0, count - 1), MAX_BACKOFF_EXPONENT)
+        timeout_s = get_weights_timeout_s(context, max(0, count - 1))
         if now - self._weights_requested_at >= timeout_s or self._weights_site not in outside_sites:
             self._weights_requested_at, self._weights_request_count = now, count + 1
             self._weights_site = site = self._choose_site(outside_sites, 0, count)
             context.network.send(site, WeightsBackupRequest(self._replica.committed))
             context.log_event(events.BackupRequested(context.get_site_id(site), min(self._gaps)))
-
-    def _list_outside_sites(self) -> set[int]:
-        """Return the sites whose backups count, if possible without those about to join the log."""
-        replica, durable = self._replica, self._context.topology.get_view().durable
-        sites = set(
-            durable - list_excluded_sites(replica.state, replica.environment, replica.anchor)
-        )
-        return sites - list_log_sites(replica.latest.chain) or sites
 
     def _choose_site(self, sites: set[int], index: int, attempt: int = 0) -> int:
         """Return one of the nearest `sites`. Impaired and slow ones come after all others."""
@@ -262,4 +268,6 @@ class BackupTracker:
                 self._context.request_poll()
         backup = Backup(receipt.base_hash, frozenset([Holder(site, boot_id)]))
         self._replica.apply_input(RecordBackup(receipt.step, receipt.weights_hash, backup))
+        if receipt.base_hash is None:
+            self.snapshots.observe_receipt(receipt.weights_hash)
         self.on_receipt()

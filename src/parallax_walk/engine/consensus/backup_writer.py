@@ -7,6 +7,9 @@ See journal/diff-backups.md.
 import math
 from collections import deque
 
+from parallax_walk.engine.consensus.backup_checker import BackupChecker
+from parallax_walk.engine.consensus.backup_snapshots import supports_snapshots
+from parallax_walk.engine.consensus.backup_transfer import SnapshotReceiver, SnapshotSender
 from parallax_walk.engine.consensus.coordinator import Coordinator
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
@@ -31,8 +34,8 @@ STORE_TIMEOUT_S = 10.0
 RELEASE_DELAY_S = 5.0
 # This many receipts are repeated to a new coordinator, for up to this long.
 MAX_UNCONFIRMED_COUNT, RECEIPT_LIFETIME_S = 32, 60.0
-# The receiver of every such update after a version stores complete weights. A lost diff then costs
-# at most this many updates, and each save gains a disk at this interval.
+# Unless the coordinator requests snapshots, the receiver of every such update after a version
+# stores complete weights. A lost diff then costs at most this many updates.
 SNAPSHOT_INTERVAL = 128
 # After a failed read, a site revokes its receipts this often, since a message can be lost.
 REVOCATION_COUNT, REVOCATION_INTERVAL_S = 3, 2.0
@@ -52,6 +55,9 @@ class BackupWriter:
         self._weights = weights
         self._log = log
         self._coordinator = coordinator
+        self._sender = SnapshotSender(context, replica, weights, log)
+        self._receiver = SnapshotReceiver(context, replica, weights)
+        self._checker = BackupChecker(context, weights.files)
         self._requested_target = WeightTarget(context, weights, "backup", ACCEPTOR_PRIORITY)
         self._compaction_target = WeightTarget(context, weights, "compaction", LEDGER_PRIORITY - 1)
         # The records whose diffs are still to be stored, each with the end of its timeout.
@@ -80,6 +86,8 @@ class BackupWriter:
         context.network.subscribe(WeightsBackupRequest, self._receive_weights_request)
 
     def poll(self) -> None:
+        self._sender.poll()
+        self._receiver.poll()
         self._report_snapshot()
         self._revoke_receipts()
         self._start_file_check()
@@ -145,9 +153,18 @@ class BackupWriter:
             for record_hash, save in state.pending_saves.items():
                 record = save.entry.record
                 is_added = record_hash not in self._saves and self._add_record(record)
-                if is_added and _is_snapshot_due(record) and not self._log.is_following:
+                if is_added and self._is_snapshot_due(record):
                     self._snapshot_step = record.step
             self._saves = state.pending_saves
+
+    def _is_snapshot_due(self, record: Record) -> bool:
+        update_count = record.step - record.staged.step
+        return (
+            update_count > 0
+            and update_count % SNAPSHOT_INTERVAL == 0
+            and not self._log.is_following
+            and not supports_snapshots(self._context, self._coordinator.find_coordinator())
+        )
 
     def _add_record(self, record: Record) -> bool:
         is_added = (
@@ -253,12 +270,19 @@ class BackupWriter:
             return
         base_hash = self._weights.get_file_bases()[record.weights_hash]
         requester = self._requester if is_requested else None
-        self._report_file(record.step, record.weights_hash, base_hash, requester)
+        diff_hash = get_diff_hash(record) if base_hash else None
+        self._report_file(record.step, record.weights_hash, base_hash, diff_hash, requester)
         self._last_receipt = self._coordinator.find_coordinator(), self._context.get_time()
 
     def _report_file(
-        self, step: int, weights_hash: bytes, base_hash: bytes | None, requester: int | None = None
+        self,
+        step: int,
+        weights_hash: bytes,
+        base_hash: bytes | None,
+        diff_hash: bytes | None = None,
+        requester: int | None = None,
     ) -> None:
+        self._checker.add_receipt(step, weights_hash, diff_hash)
         message = BackupStored(step, weights_hash, base_hash, boot_id=self._context.holder.boot_id)
         for site in dict.fromkeys((self._coordinator.find_coordinator(), requester)):
             if site is not None:
@@ -282,8 +306,3 @@ class BackupWriter:
             self._requester = origin
             self._requested_until = self._context.get_time() + self._weights.get_stall_timeout_s()
             self._context.request_poll()
-
-
-def _is_snapshot_due(record: Record) -> bool:
-    update_count = record.step - record.staged.step
-    return update_count > 0 and update_count % SNAPSHOT_INTERVAL == 0

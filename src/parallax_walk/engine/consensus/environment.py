@@ -27,6 +27,7 @@ class SiteEnvironment:
         self._weights = weights
         self.get_inventory = get_inventory
         self.max_protocol_level = context.upgrades.supported_levels.highest
+        self.backup_design = context.backup_design
         self.get_membership = context.topology.get_view
 
     @property

@@ -264,6 +264,12 @@ class WeightFiles:
 
         self._context.disk.run_read(read_files, finish_read)
 
+    def record_damage(self, weights_hash: bytes) -> None:
+        """Drop the file of `weights_hash`, whose bytes a caller of `read_blobs` has found wrong."""
+        if name := self._names.get(weights_hash):
+            error = CorruptDataError(f"the file of weights {weights_hash.hex()[:16]} is damaged")
+            self._record_read_failure(weights_hash, name, error)
+
     def collect_garbage(self, get_pinned_hashes: Callable[[], Iterable[bytes]]) -> None:
         """Delete the files that no pinned version depends on."""
         now = self._context.get_time()

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from parallax_walk.config.manifest import Placement, Policy, WalkSettings
 from parallax_walk.config.model import LookaheadDepth, TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.protocol.environment import DEFAULT_BACKUP_DESIGN, BackupDesign
 from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
 
 # Small networks are drawn more often: their committees overlap every fault, and they cost less.
@@ -183,6 +184,7 @@ class Schedule(msgspec.Struct, frozen=True):
     epsilon_changes: tuple[tuple[float, float], ...] = ()
     # The times at which the authority starts another run, and the sizes of those adapters.
     run_changes: tuple[tuple[float, int], ...] = ()
+    backup_design: BackupDesign = DEFAULT_BACKUP_DESIGN
 
     @property
     def training(self) -> TrainingSettings:

@@ -183,7 +183,8 @@ class Simulation:
         host.trainer = SimulatedTrainer(self, machine, host, self.budgets)
         host.evaluator = SimulatedEvaluator(self, host, self.budgets)
         site_id, version_count = self.get_site_id(host.site), self.schedule.retained_version_count
-        host.engine = SiteEngine(host, site_id, machine.signed_manifest, version_count)
+        design = self.schedule.backup_design
+        host.engine = SiteEngine(host, site_id, machine.signed_manifest, version_count, design)
         host.budget, host.budget_backup = self.budgets.open_budget(host)
         host.set_permitted_neighbors(host.engine.context.manifest)
         return host
