@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.engine.versions.explanations import explain_damage_pause, explain_publication
-from parallax_walk.engine.versions.planning import rank_evaluators
+from parallax_walk.engine.versions.planning import draw_evaluator_order, get_evaluator_rank
 from parallax_walk.engine.versions.pooling import pool_estimates
 from parallax_walk.engine.versions.status import describe_versions
 from parallax_walk.engine.versions.verdict import judge_version
@@ -168,9 +168,16 @@ def test_measured_error_does_not_lower_the_weight_of_a_damaged_site():
 def test_evaluators_come_from_every_region_in_proportion():
     regions, members = ["a"] * 60 + ["b"] * 40 + ["c"] * 20, frozenset(range(120))
     view = SimpleNamespace(regions=regions, members=members, durable=members, trainable=members)
-    samples = [rank_evaluators(view, bytes([seed]))[:12] for seed in range(100)]
+    samples = [draw_evaluator_order(view, bytes([seed]))[:12] for seed in range(100)]
     assert all(Counter(regions[s] for s in item) == {"a": 6, "b": 4, "c": 2} for item in samples)
     assert {site for item in samples for site in item} == members
+
+
+def test_durable_and_then_trainable_sites_evaluate_first():
+    order = [5, 0, 3, 1, 4, 2]
+    view = SimpleNamespace(members=frozenset(order), durable={1, 2, 3, 4}, trainable={0, 2, 4})
+    ranks = {x: get_evaluator_rank(view, x, frozenset(order[: order.index(x)])) for x in order}
+    assert ranks == {4: 0, 2: 1, 3: 2, 1: 3, 0: 4, 5: 5}
 
 
 @pytest.mark.parametrize(("value", "expected"), [(3.0, True), (math.nan, False), (1e9, False)])

@@ -21,9 +21,10 @@ from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.broadcast import NeighborBroadcast
 from parallax_walk.engine.versions.explanations import explain_abstention
 from parallax_walk.engine.versions.planning import (
+    draw_evaluator_order,
+    get_evaluator_rank,
     needs_own_distance,
     plan_evaluation,
-    rank_evaluators,
 )
 from parallax_walk.engine.versions.review import (
     get_loss_source,
@@ -51,6 +52,9 @@ LAST_TIMEOUT_COUNT = 4
 MERGE_INTERVAL_PER_SITE_S, MIN_MERGING_SITE_COUNT, MAX_MERGE_INTERVAL_S = 0.004, 50, 1.5
 # The interval is this much longer for reports that allow no verdict and add no evaluator.
 ROUTINE_INTERVAL_FACTOR = 8
+# While many sites start, each sees few available ones and so ranks itself among the first. Unless
+# all members evaluate, a process therefore waits this long after it has rejoined.
+SETTLING_DELAY_PER_SITE_S, MAX_SETTLING_DELAY_S = 0.025, 15.0
 
 
 @dataclass(slots=True)
@@ -67,8 +71,10 @@ class Evaluation:
     arrival_times_s: list[float] = field(default_factory=list)
     is_running: bool = False
     failed_at: float = float("-inf")
-    # The inputs of the last ranking, and this site's index in it.
-    ranked_inputs: tuple[NetworkView, int] | None = None
+    # The view of the last ranking, the members that precede this site in the drawn order, and the
+    # resulting rank.
+    ranked_view: NetworkView | None = None
+    earlier_sites: frozenset[int] = frozenset()
     rank: int = 0
 
 
@@ -93,6 +99,8 @@ class Evaluations:
         self._loss_source = get_loss_source(context.manifest)
         # A neighbor may know of a version before this site does.
         self._received: dict[int, EvaluationReports] = {}
+        # The time from which this process trusts its rank.
+        self._settled_at = math.inf
         context.network.subscribe(EvaluationReports, self._receive_reports)
 
     def get_decisive_reports(
@@ -144,6 +152,10 @@ class Evaluations:
 
     def poll(self) -> None:
         context, anchor, current = self._context, self._replica.anchor, self._current
+        if self._settled_at == math.inf and self._replica.has_rejoined:
+            member_count = len(context.topology.static_view.members)
+            delay_s = min(SETTLING_DELAY_PER_SITE_S * member_count, MAX_SETTLING_DELAY_S)
+            self._settled_at = context.get_time() + delay_s
         is_pending = is_verdict_pending(anchor) and self._replica.is_caught_up
         is_pending = is_pending and anchor.run.run_id in context.manifest.runs
         key = self._create_key(anchor) if is_pending else None
@@ -186,6 +198,9 @@ class Evaluations:
             return False
         if current.is_running or not self._weights.has_version(current.version.weights_hash):
             return False
+        # The rank falls when evaluators stop, and also when this site's trainer becomes ready.
+        if len(current.arrival_times_s) >= current.plan.evaluator_count:
+            return False
         now, timeout_s = context.get_time(), self._get_timeout_s()
         if own_report is not None:
             return now - current.failed_at >= timeout_s
@@ -195,12 +210,20 @@ class Evaluations:
         failure_count = sum(item.measurement is None for item in current.reports.values())
         abstention_count = len(current.reports) - len(current.arrival_times_s) - failure_count
         count += failure_count + min(abstention_count, (MAX_ANSWER_FACTOR - 1) * count)
-        view, inputs = context.topology.get_ready_view(), current.ranked_inputs
-        if inputs is None or inputs[0] is not view or inputs[1] != count:
-            current.ranked_inputs = (view, count)
-            ranking = rank_evaluators(view, current.version.weights_hash)
-            current.rank = ranking.index(context.site) if context.site in ranking else count
+        view = context.topology.get_ready_view()
+        is_view_settled = now >= self._settled_at and view.has_majority
+        if context.site not in view.members or (count < len(view.members) and not is_view_settled):
+            return False
+        self._update_rank(current, view)
         return current.rank < count
+
+    def _update_rank(self, current: Evaluation, view: NetworkView) -> None:
+        site, old_view, current.ranked_view = self._context.site, current.ranked_view, view
+        if old_view is None or old_view.members is not view.members:
+            order = draw_evaluator_order(view, current.version.weights_hash)
+            current.earlier_sites = frozenset(order[: order.index(site)])
+        if old_view is not view:
+            current.rank = get_evaluator_rank(view, site, current.earlier_sites)
 
     def _start_evaluation(self, current: Evaluation, anchor: Record) -> None:
         context, plan, started_at = self._context, current.plan, self._context.get_time()

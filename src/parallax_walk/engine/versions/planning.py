@@ -92,7 +92,7 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
 
 
 def needs_own_distance(plan: EvaluationPlan, rank: int) -> bool:
-    """Return whether the evaluator at `rank` in the order of `rank_evaluators` measures it.
+    """Return whether the evaluator with `rank` from `get_evaluator_rank` measures it.
 
     All sites compute the same distance. If it only stands in for a loss that proves too noisy, a
     few suffice to outvote faulty machines.
@@ -120,7 +120,7 @@ def compute_next_measurement_step(version: Version, consortium_share: float) -> 
     return version.step - count + int(count * (1 + PACING_FACTOR * consortium_share))
 
 
-def rank_evaluators(view: NetworkView, seed: bytes) -> list[int]:
+def draw_evaluator_order(view: NetworkView, seed: bytes) -> list[int]:
     """Return the members in a random order in which every prefix has each region's share."""
     generator, regions = Random(seed), defaultdict(list)
     for site in sorted(view.members):
@@ -130,8 +130,21 @@ def rank_evaluators(view: NetworkView, seed: bytes) -> list[int]:
         generator.shuffle(sites)
         offset = generator.random()
         ranks |= {site: (index + offset) / len(sites) for index, site in enumerate(sites)}
-    # A site that can train has notes to evaluate on.
-    return sorted(ranks, key=lambda s: (s not in view.durable, s not in view.trainable, ranks[s]))
+    return sorted(ranks, key=ranks.__getitem__)
+
+
+def get_evaluator_rank(view: NetworkView, site: int, earlier_sites: frozenset[int]) -> int:
+    """Return how many members evaluate before `site`. `earlier_sites` precede it in the order.
+
+    Durable sites come first, and then those that can train, since they have notes to evaluate on.
+    """
+    rank, group = 0, view.members
+    for preferred_sites in (view.durable, view.trainable):
+        if site in preferred_sites:
+            group &= preferred_sites
+        else:
+            rank, group = rank + len(group & preferred_sites), group - preferred_sites
+    return rank + len(group & earlier_sites)
 
 
 def _may_have_examples(review: Review) -> bool:
