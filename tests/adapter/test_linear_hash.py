@@ -110,3 +110,11 @@ def test_hash_of_many_narrow_and_wide_pages_keeps_its_stored_value():
     expected = "96e393710738e7afd2fa03e0e2e5d27218b09faf4a3e11942413a55e6c696e65"
     assert Weights(values, 0.5).name_linearly().weights_hash.hex() == expected
     assert hash_deltas(values, None, 0.5, values.size).hex() == expected
+
+
+@pytest.mark.parametrize("magnitude", [7, 8, 9, 17, 127])
+@pytest.mark.parametrize("sign", [1, -1])
+def test_hash_of_small_deltas_is_exact(magnitude, sign):
+    """Equal signs give the largest sums, which float32 holds only up to a magnitude of 8."""
+    deltas = sign * np.random.default_rng(0).integers(magnitude - 1, magnitude + 1, 20_000, np.int8)
+    assert hash_deltas(deltas, None, 1.0, 20_000) == Weights(deltas).name_linearly().weights_hash

@@ -25,9 +25,13 @@ _ROWS_PER_PAGE = PAGE_LENGTH // _ROW_LENGTH
 _MODULUS = 2**32 - 5
 # With coefficients of 13 bits, the sum over a row of int32 values is exact in float64.
 _COEFFICIENT_MASK = 2**13 - 1
+# Up to this magnitude of the values, that sum is exact in float32, which is twice as fast.
+_MAX_FLOAT32_MAGNITUDE = 2**24 // (_ROW_LENGTH * (_COEFFICIENT_MASK + 1))
+# BLAS multiplies by this many columns faster than by LANE_COUNT.
+_COLUMN_COUNT = 8
 # Pages converted at a time. Each NumPy call releases the interpreter lock, and a busy node takes
 # longer to get it back than to hash a page. See journal/separate-machines.md.
-_BATCH_PAGE_COUNT = 32
+_BATCH_PAGE_COUNT = 96
 _SUMS_SIZE = 4 * LANE_COUNT
 _MARKER = b"line"
 
@@ -72,7 +76,10 @@ def hash_deltas(
     rows = np.arange(-(-parameter_count // _ROW_LENGTH)) if block_indices is None else block_indices
     length = _BATCH_PAGE_COUNT * PAGE_LENGTH
     batches = (deltas[start : start + length] for start in range(0, deltas.size, length))
-    return hash_sums(_compute_row_sums(batches, rows, parameter_count), grid_step, parameter_count)
+    limit = _MAX_FLOAT32_MAGNITUDE
+    is_small = -limit <= deltas.min(initial=0) and deltas.max(initial=0) <= limit
+    sums = _compute_row_sums(batches, rows, parameter_count, np.float32 if is_small else np.float64)
+    return hash_sums(sums, grid_step, parameter_count)
 
 
 def has_same_grid(first: bytes, second: bytes) -> bool:
@@ -110,20 +117,22 @@ def _compute_row_sums(
     batches: Iterable[NDArray[np.signedinteger]],
     rows: NDArray[np.signedinteger],
     parameter_count: int,
+    dtype: type[np.floating] = np.float64,
 ) -> Sums:
     """`batches` hold the values of `rows`. Only the last may be short, and is padded with 0."""
     coefficients, multipliers = _create_constants(parameter_count)
     page_count = -(-len(rows) // _ROWS_PER_PAGE)
-    products = np.empty((page_count, _ROWS_PER_PAGE, LANE_COUNT))
-    converted = np.empty((min(page_count, _BATCH_PAGE_COUNT), _ROWS_PER_PAGE, _ROW_LENGTH))
+    coefficients = coefficients.astype(dtype, copy=False)
+    products = np.empty((page_count, _ROWS_PER_PAGE, _COLUMN_COUNT), dtype)
+    converted = np.empty((min(page_count, _BATCH_PAGE_COUNT), _ROWS_PER_PAGE, _ROW_LENGTH), dtype)
     for start, batch in zip(range(0, page_count, _BATCH_PAGE_COUNT), batches, strict=True):
         converted.reshape(-1)[: batch.size] = batch
         converted.reshape(-1)[batch.size :] = 0
         # Each page is a product of its own, which is so small that BLAS uses the calling thread.
         output = products[start : start + _BATCH_PAGE_COUNT]
         np.matmul(converted[: len(output)], coefficients, out=output)
-    residues = products.reshape(-1, LANE_COUNT)[: len(rows)].astype(np.int64) % _MODULUS
-    sums: Sums = residues.view(np.uint64) * multipliers[rows] % _MODULUS
+    integers = products.reshape(-1, _COLUMN_COUNT)[: len(rows), :LANE_COUNT].astype(np.int64)
+    sums: Sums = (integers % _MODULUS).view(np.uint64) * multipliers[rows] % _MODULUS
     return sums
 
 
@@ -133,5 +142,6 @@ def _create_constants(parameter_count: int) -> tuple[NDArray[np.float64], NDArra
     row_count = -(-parameter_count // PAGE_LENGTH) * _ROWS_PER_PAGE
     stream = blake3(b"linear weights hash 1").digest(_SUMS_SIZE * (_ROW_LENGTH + row_count))
     numbers = np.frombuffer(stream, "<u4").reshape(-1, LANE_COUNT)
-    coefficients = (numbers[:_ROW_LENGTH] & _COEFFICIENT_MASK) + 1.0
+    coefficients = np.zeros((_ROW_LENGTH, _COLUMN_COUNT))
+    coefficients[:, :LANE_COUNT] = (numbers[:_ROW_LENGTH] & _COEFFICIENT_MASK) + 1
     return coefficients, numbers[_ROW_LENGTH:] % (_MODULUS - 1) + 1

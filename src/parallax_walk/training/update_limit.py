@@ -16,6 +16,8 @@ from parallax_walk.training.privacy import step_size
 
 # Covers the float32 error of a step and of the norms below.
 _ERROR_MARGIN = 1.05
+# Deltas that are converted to float32 at a time.
+_BATCH_LENGTH = 1 << 20
 
 
 def compute_norm_limit(
@@ -49,7 +51,8 @@ def check_update(update: Update, limit: float) -> None:
 
 
 def measure_norm(update: Update) -> float:
-    total = np.einsum("i,i", update.deltas, update.deltas, dtype=np.float64)
+    starts = range(0, update.deltas.size, _BATCH_LENGTH)
+    total = sum(_sum_squares(update.deltas[start : start + _BATCH_LENGTH]) for start in starts)
     return math.sqrt(total) * update.grid_step * update.delta_scale
 
 
