@@ -97,6 +97,8 @@ class Distributor:
             self._examined = self._schedule, head.slot
             self._mark_due_requests(self._schedule, head)
         self._answer_due_requests(self._schedule)
+        if self._waiting:
+            self._logged.extend_sum(head)
         for delivery in self._deliveries:
             delivery.send_tail(chain, self._schedule)
         self._deliveries = [item for item in self._deliveries if not item.is_finished]

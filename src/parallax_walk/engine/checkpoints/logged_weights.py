@@ -6,20 +6,23 @@ from functools import partial
 from itertools import takewhile
 from typing import NamedTuple
 
+from parallax_walk.adapter.update_batch import UpdateSum
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import DiffLog
 from parallax_walk.engine.replica_view import ReplicaView
-from parallax_walk.engine.weights.cache import CachedWeights, apply_and_verify
+from parallax_walk.engine.weights.cache import CachedWeights, verify_weights
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.forks import is_ancestor
 from parallax_walk.protocol.records import Record
 
-# A sum costs about as much as sixteen diffs, besides its diffs. The weights fall behind by up to
-# the first count while a cohort will soon need them, and otherwise by up to the second.
-MAX_BUSY_BACKLOG, MAX_IDLE_BACKLOG = 16, 64
+# While sites wait, the diffs are added in batches of this size, so that few are left when a cohort
+# falls due. journal/running-sum.md has the measurements.
+ADDITION_BATCH_SIZE = 4
+# The sum becomes verified weights at least this often. That costs as much as twelve diffs.
+MAX_BACKLOG = 64
 # The log of a slow acceptor may have reached only an earlier one of these records.
 MAX_CANDIDATE_COUNT = 32
 RETRY_INTERVAL_S = 0.5
@@ -33,6 +36,13 @@ class Checkpoint(NamedTuple):
     grid_multiple: int = 1
 
 
+class _RunningSum(NamedTuple):
+    """`total` has the diffs up to `record`, and is not verified yet."""
+
+    record: Record
+    total: UpdateSum
+
+
 class LoggedWeights:
     def __init__(
         self, context: Context, replica: ReplicaView, weights: WeightStore, diff_log: DiffLog
@@ -42,9 +52,15 @@ class LoggedWeights:
         self._weights = weights
         self._diff_log = diff_log
         self._checkpoint: Checkpoint | None = None
+        # None while a job owns it.
+        self._running: _RunningSum | None = None
+        # The checkpoint that becomes the log's next snapshot once its record is committed.
+        self._unstored: Checkpoint | None = None
         # The records after that of the checkpoint, oldest first.
         self._candidates: deque[Record] = deque(maxlen=MAX_CANDIDATE_COUNT)
         self._is_building = False
+        # Whether a caller has asked for a newer checkpoint than the last one.
+        self._is_awaited = False
         self._retry_at = -math.inf
 
     def find_head(self) -> Record:
@@ -53,7 +69,7 @@ class LoggedWeights:
         A wait for the commit would add its latency to the age of every update.
         """
         chain, weights = self._replica.latest.chain, self._weights
-        if self._diff_log.is_checkpoint_due or weights.update_check.has_refused_update(chain):
+        if weights.update_check.has_refused_update(chain):
             return chain.anchor
         records = (entry.record for entry in chain.get_linked_prefix().entries)
         return [chain.anchor, *takewhile(lambda x: weights.is_logged(x.weights_hash), records)][-1]
@@ -64,17 +80,37 @@ class LoggedWeights:
             self._advance()
         return None if self._count_backlog(record) > 0 else self._checkpoint
 
+    def extend_sum(self, head: Record) -> None:
+        """Add the diffs up to `head`, a result of `find_head`, once they fill a batch."""
+        if self._is_building or (checkpoint := self._checkpoint) is None:
+            return
+        start = self._running.record if self._running else checkpoint.record
+        is_due = head.slot - start.slot >= ADDITION_BATCH_SIZE and is_ancestor(start, head)
+        if is_due and self._weights.is_logged(head.weights_hash):
+            self._add_diffs(head, checkpoint, needs_result=False)
+
     def poll(self, has_requests: bool) -> None:
         diff_log = self._diff_log
-        if diff_log.is_checkpoint_due:
+        if not diff_log.is_checkpoint_due:
+            self._unstored = None
+        elif self._unstored is not None:
+            self._store_snapshot(self._unstored)
+        else:
             self._advance()
-        elif has_requests or diff_log.is_following:
-            max_backlog = MAX_BUSY_BACKLOG if has_requests else MAX_IDLE_BACKLOG
-            if self._count_backlog(self._replica.anchor) >= max_backlog:
-                self._advance()
-        elif self._checkpoint is not None:
-            self._checkpoint = None
+        if not has_requests and not diff_log.is_following:
+            self._checkpoint = self._running = None
             self._candidates.clear()
+        elif self._count_backlog(self._replica.anchor) >= MAX_BACKLOG:
+            self._advance()
+
+    def _store_snapshot(self, checkpoint: Checkpoint) -> None:
+        """Only the snapshot waits for the commit. Cohorts get newer checkpoints meanwhile."""
+        if is_ancestor(checkpoint.record, self._replica.anchor):
+            self._unstored, weights = None, checkpoint.weights
+            entry = self._weights.get(weights.weights_hash) or CachedWeights(weights)
+            self._diff_log.store_checkpoint(entry)
+        elif not is_ancestor(checkpoint.record, self._replica.latest.chain.tail):
+            self._unstored = None
 
     def _count_backlog(self, record: Record) -> float:
         """Return the number of slots from the checkpoint to `record`."""
@@ -87,7 +123,7 @@ class LoggedWeights:
 
     def _advance(self) -> None:
         context, weights, head = self._context, self._weights, self.find_head()
-        candidates = self._candidates
+        candidates, self._is_awaited = self._candidates, True
         if not candidates or candidates[-1].hash != head.hash:
             candidates.append(head)
         if (
@@ -103,36 +139,65 @@ class LoggedWeights:
             if entry := self._find_in_memory(weights_hash):
                 self._finish_build(record, entry)
                 return
-            if self._checkpoint is not None and weights.is_logged(weights_hash):
-                base = self._checkpoint.weights
-                self._is_building = True
-                apply_diffs = partial(self._apply_diffs, record, base)
-                if self._diff_log.read_diffs(base.weights_hash, weights_hash, apply_diffs):
-                    return
+            if (
+                self._checkpoint is not None
+                and weights.is_logged(weights_hash)
+                and self._add_diffs(record, self._checkpoint, needs_result=True)
+            ):
+                return
             if weights.has_file(weights_hash):
                 self._is_building = True
                 weights.load(weights_hash, partial(self._finish_build, record))
                 return
-            self._is_building = False
 
     def _find_in_memory(self, weights_hash: bytes) -> CachedWeights | None:
         if self._checkpoint is not None and self._checkpoint.weights.weights_hash == weights_hash:
             return CachedWeights(self._checkpoint.weights)
         return self._weights.get(weights_hash)
 
-    def _apply_diffs(
-        self, record: Record, base: Weights, result: list[tuple[bytes, bytes]] | ParallaxError
-    ) -> None:
+    def _add_diffs(self, record: Record, base: Checkpoint, needs_result: bool) -> bool:
+        """Start a job that extends the sum to `record`, or return False if the log has no path."""
+        running = previous = self._running
+        if running is not None and not is_ancestor(running.record, record):
+            running = None
+        run_compute, start = self._context.host.run_compute, (running or base).record
+
+        def add_diffs(diffs: list[tuple[bytes, bytes]]) -> UpdateSum:
+            total = running.total if running else UpdateSum(base.weights)
+            total.add_diffs(diff for _, diff in diffs)
+            return total
+
+        def build_weights(diffs: list[tuple[bytes, bytes]]) -> CachedWeights:
+            weights = add_diffs(diffs).get_result()
+            return CachedWeights(
+                verify_weights(weights, b"", base.weights, record.weights_hash).weights
+            )
+
+        def finish_read(result: list[tuple[bytes, bytes]] | ParallaxError) -> None:
+            if isinstance(result, ParallaxError):
+                self._finish_build(record, result)
+            elif needs_result:
+                run_compute(partial(build_weights, result), partial(self._finish_build, record))
+            else:
+                run_compute(partial(add_diffs, result), partial(self._finish_addition, record))
+
+        self._is_building, self._running = True, None
+        if self._diff_log.read_diffs(start.weights_hash, record.weights_hash, finish_read):
+            return True
+        self._is_building, self._running = False, previous
+        return False
+
+    def _finish_addition(self, record: Record, result: UpdateSum | ParallaxError) -> None:
         if isinstance(result, ParallaxError):
             self._finish_build(record, result)
             return
-        self._context.host.run_compute(
-            partial(apply_and_verify, [diff for _, diff in result], base, record.weights_hash),
-            partial(self._finish_build, record),
-        )
+        self._is_building, self._running = False, _RunningSum(record, result)
+        if self._is_awaited:
+            self._context.request_poll()
 
     def _finish_build(self, record: Record, result: CachedWeights | ParallaxError) -> None:
         context, was_building, self._is_building = self._context, self._is_building, False
+        self._running, self._is_awaited = None, False
         if isinstance(result, ParallaxError):
             # The next attempt reads the files, which also finds the damaged one.
             self._checkpoint, self._retry_at = None, context.get_time() + RETRY_INTERVAL_S
@@ -143,5 +208,6 @@ class LoggedWeights:
             self._candidates.popleft()
         if was_building:
             self._weights.add(result)
-        if self._diff_log.is_checkpoint_due and is_ancestor(record, self._replica.anchor):
-            self._diff_log.store_checkpoint(result)
+        if self._diff_log.is_checkpoint_due:
+            self._unstored = self._unstored or self._checkpoint
+            self._store_snapshot(self._unstored)

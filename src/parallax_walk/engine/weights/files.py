@@ -4,13 +4,19 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from parallax_walk.adapter.update_batch import apply_encoded_updates
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import HUNG_MESSAGE, SLOW_BYTES_PER_S, DiskBusyError
-from parallax_walk.engine.weights.cache import CachedWeights, decode_and_verify
+from parallax_walk.engine.weights.cache import (
+    CachedWeights,
+    WeightCache,
+    apply_and_verify,
+    decode_and_verify,
+)
 from parallax_walk.errors import CorruptDataError, ParallaxError, StorageError
 from parallax_walk.protocol.inventory import WeightLabel
 from parallax_walk.storage.layout import get_blob_name, parse_blob_name
@@ -50,8 +56,9 @@ class QueuedDiff(NamedTuple):
 class WeightFiles:
     """A pinned file is deleted only if it was read and does not match its hash."""
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, cache: WeightCache) -> None:
         self._context = context
+        self._cache = cache
         self._host = context.host
         # The base of each stored version, or None for a snapshot.
         self._bases: dict[bytes, bytes | None] = {}
@@ -187,7 +194,36 @@ class WeightFiles:
     def load(
         self, weights_hash: bytes, callback: Callable[[CachedWeights | ParallaxError], None]
     ) -> None:
-        """Read and verify stored weights. If a file fails, they no longer count as stored."""
+        """Read and verify stored weights. If a file fails, they no longer count as stored.
+
+        A long log that is verified already is replayed from its newest weights in memory.
+        """
+        lineage = self.get_lineage(weights_hash)
+        is_long = weights_hash in self._verified and len(lineage) > MAX_DIFF_CHAIN_LENGTH + 1
+        base = next(filter(None, map(self._cache.peek_weights, lineage)), None) if is_long else None
+        if base is None:
+            self._load_from_snapshot(weights_hash, callback)
+            return
+
+        def finish_read(result: list[bytes] | ParallaxError) -> None:
+            if isinstance(result, ParallaxError):
+                callback(result)
+            else:
+                job = partial(apply_and_verify, result, base, weights_hash)
+                self._host.run_compute(job, finish_sum)
+
+        def finish_sum(result: CachedWeights | ParallaxError) -> None:
+            # The damage may be in `base`, so only a replay of the files can condemn one of them.
+            if isinstance(result, CorruptDataError) and self.get_lineage(weights_hash):
+                self._load_from_snapshot(weights_hash, callback)
+            else:
+                callback(result)
+
+        self.read_blobs(reversed(lineage[: lineage.index(base.weights_hash)]), finish_read)
+
+    def _load_from_snapshot(
+        self, weights_hash: bytes, callback: Callable[[CachedWeights | ParallaxError], None]
+    ) -> None:
         lineage = self.get_lineage(weights_hash)[::-1]
         names = [self._names[item] for item in lineage]
         # The index of the file that is being read or decoded.

@@ -24,7 +24,7 @@ class WeightStore:
 
     def __init__(self, context: Context) -> None:
         self._cache = cache = WeightCache(context)
-        self.files = files = WeightFiles(context)
+        self.files = files = WeightFiles(context, cache)
         self._inbox = inbox = DiffInbox(context, cache)
         self._fetcher = fetcher = Fetcher(context, cache, files, inbox)
         self._server = WeightServer(context, cache, files, inbox, fetcher)
