@@ -149,6 +149,7 @@ class StartWitnessRound(_Input, frozen=True):
     committed: Chain
     keeper_count: int = 0
     rows: Sequence[LedgerRow] = ()
+    kept_step: int = 0
 
 
 class RequestReplacement(_Input, frozen=True):

@@ -223,10 +223,13 @@ def _abandon_records(ready: Ready, successor: Record) -> None:
     if last_slot < state.anchor.slot:
         ready.first_abandoned_slot = min(last_slot + 1, ready.first_abandoned_slot or last_slot + 1)
         ready.rows = [row for row in ready.rows if row.record.slot <= last_slot]
-        saves = state.pending_saves.items()
-        ready.update_state(
-            pending_saves={key: save for key, save in saves if save.entry.record.slot <= last_slot}
-        )
+    # The keepers of the remaining saves were acceptors of the committee that has been replaced.
+    saves = {
+        key: save._replace(kept_slot=None)
+        for key, save in state.pending_saves.items()
+        if last_slot >= min(save.entry.record.slot, state.anchor.slot)
+    }
+    ready.update_state(pending_saves=saves)
 
 
 def _check_own_vote(ready: Ready, committed: Chain) -> None:

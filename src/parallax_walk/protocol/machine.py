@@ -51,8 +51,10 @@ def apply_input(state: ReplicaState, event: inputs.Input, environment: Environme
             learning.learn_chain(ready, environment, chain)
         case inputs.LearnWitnessed(chain):
             learning.learn_witnessed(ready, environment, chain)
-        case inputs.StartWitnessRound(call_id, committed, keeper_count, rows):
-            witnessing.start_round(ready, environment, call_id, committed, keeper_count, rows)
+        case inputs.StartWitnessRound(call_id, committed, keeper_count, rows, kept_step):
+            witnessing.start_round(
+                ready, environment, call_id, committed, keeper_count, rows, kept_step
+            )
         case inputs.RecordBackup(step, weights_hash, backup):
             backups.record_backup(ready, step, weights_hash, backup)
         case inputs.InstallManifest(generation, recovery):

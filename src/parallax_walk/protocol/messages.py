@@ -98,6 +98,9 @@ class WitnessRequest(Message, frozen=True, tag=60):
     keeper_count: int = 0
     # The rows of ancestors that only the log's sites may have, each with the hash of its record.
     rows: tuple[tuple[bytes, LedgerRow], ...] = ()
+    # Enough sites have reported the weights of `committed` or an ancestor, of at least this step.
+    # It is 0 under the same condition as `keeper_count`.
+    kept_step: int = 0
 
 
 class WitnessReply(Message, frozen=True, tag=61):

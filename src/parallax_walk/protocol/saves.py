@@ -5,7 +5,7 @@ from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.forks import is_on_line
 from parallax_walk.protocol.learning import commit_chain
-from parallax_walk.protocol.messages import Votes
+from parallax_walk.protocol.messages import Votes, WitnessRequest
 from parallax_walk.protocol.outputs import AcknowledgeSave, AnnounceCommit, Ready
 from parallax_walk.protocol.records import Certificate, Record, Signature, encode_vote
 from parallax_walk.protocol.state import PendingSave
@@ -43,22 +43,32 @@ def receive_votes(ready: Ready, environment: Environment, origin: int, votes: Vo
             ready.immediate_outputs.append(AnnounceCommit(committed))
 
 
-def record_keepers(ready: Ready, environment: Environment, kept: Record, keeper_count: int) -> None:
-    """Note the saves that the weights of `kept` cover, if enough disks have those.
+def get_kept_step(request: WitnessRequest) -> int:
+    """Return the last step whose update is on enough disks by `request`, or 0."""
+    has_keepers = request.keeper_count >= WEIGHT_COPY_COUNT
+    return request.committed.anchor.step if has_keepers else request.kept_step
+
+
+def record_keepers(ready: Ready, environment: Environment, request: WitnessRequest) -> None:
+    """Note the saves for which `request` shows weights on enough disks.
 
     In a small consortium, no other disk stands in for the receiver's.
     """
     if (
-        keeper_count >= WEIGHT_COPY_COUNT
-        and ready.state.pending_saves
+        ready.state.pending_saves
+        and (kept_step := get_kept_step(request))
         and not has_full_log(environment.get_membership().members)
     ):
+        anchor = request.committed.anchor
         saves = {
-            record_hash: save._replace(kept_slot=kept.slot)
+            record_hash: save._replace(kept_slot=anchor.slot)
             for record_hash, save in ready.state.pending_saves.items()
-            if save.kept_slot is None and is_on_line(save.entry.record, kept)
+            if save.kept_slot is None
+            and save.entry.record.step <= kept_step
+            and is_on_line(save.entry.record, anchor)
         }
-        ready.update_state(pending_saves={**ready.state.pending_saves, **saves})
+        saves = {**ready.state.pending_saves, **saves}
+        ready.update_state(pending_saves=saves, kept_step=kept_step)
 
 
 def acknowledge_saves(ready: Ready, environment: Environment, fetched: Record | None) -> None:
@@ -67,7 +77,8 @@ def acknowledge_saves(ready: Ready, environment: Environment, fetched: Record | 
     remaining = {}
     for record_hash, save in state.pending_saves.items():
         record = save.entry.record
-        if record.epoch < witnessed.epoch or record.slot + MAX_PENDING_SLOT_COUNT < witnessed.slot:
+        is_displaced = record.epoch < witnessed.epoch and not is_on_line(record, witnessed)
+        if is_displaced or record.slot + MAX_PENDING_SLOT_COUNT < witnessed.slot:
             continue
         is_witnessed = save.is_committed and record.slot <= witnessed.slot
         if not (is_witnessed and _is_protected(save, witnessed, fetched, environment)):

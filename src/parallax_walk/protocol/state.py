@@ -37,7 +37,7 @@ class PendingSave(NamedTuple):
 
     entry: Entry
     is_committed: bool
-    # The slot of the first round for it or a descendant whose weights have enough keepers.
+    # The slot of the first round that showed enough keepers of weights with this update.
     kept_slot: int | None = None
 
 
@@ -151,6 +151,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
     # As a receiver: the verified votes by record hash and ballot, and the saves by record hash.
     tallies: Mapping[tuple[bytes, Ballot], tuple[Signature, ...]] = {}
     pending_saves: Mapping[bytes, PendingSave] = {}
+    # The last step for which a round showed enough keepers, while this process had a pending save.
+    kept_step: int = 0
 
     # As a candidate: the newest ballot that it created, and the newest that displaced one.
     own_ballot: Ballot = INITIAL_BALLOT

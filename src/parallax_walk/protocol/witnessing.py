@@ -50,14 +50,16 @@ def start_round(
     committed: Chain,
     keeper_count: int,
     rows: Sequence[LedgerRow],
+    kept_step: int,
 ) -> None:
     if not may_witness(ready.state, environment, committed.anchor):
         return
-    keeper_count = keeper_count if share_evidence(ready, environment, committed.anchor) else 0
+    if not share_evidence(ready, environment, committed.anchor):
+        keeper_count = kept_step = 0
     rounds = [*ready.state.rounds.items(), (call_id, WitnessRound(committed))]
     ready.update_state(last_call_id=call_id, rounds=dict(rounds[-MAX_OPEN_ROUND_COUNT:]))
     hashed_rows = tuple((row.record.hash, row) for row in rows)
-    request = WitnessRequest(call_id, committed, keeper_count, hashed_rows)
+    request = WitnessRequest(call_id, committed, keeper_count, hashed_rows, kept_step)
     ready.immediate_outputs.append(CallMembers(request))
 
 
@@ -80,7 +82,7 @@ def receive_request(
             unwitnessed=(*state.unwitnessed, committed)[-MAX_OPEN_ROUND_COUNT:],
         )
     _store_rows(ready, environment, request)
-    record_keepers(ready, environment, committed.anchor, request.keeper_count)
+    record_keepers(ready, environment, request)
     sites = frozenset(() if state.identity.has_lost_state else [state.holder.site])
     ready.durable_outputs.append(AnswerCall(origin, WitnessReply(request.call_id, sites)))
 

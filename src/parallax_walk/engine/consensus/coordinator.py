@@ -2,10 +2,12 @@
 
 import math
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.backup_tracker import BackupTracker
+from parallax_walk.engine.consensus.keeper_tracker import KeeperTracker
 from parallax_walk.engine.consensus.member_calls import MemberCalls
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
@@ -16,8 +18,8 @@ from parallax_walk.protocol.backups import may_witness
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.inputs import StartWitnessRound
 from parallax_walk.protocol.messages import ConfirmationRequest, MemberRequest, WitnessRequest
-from parallax_walk.protocol.records import Kind
-from parallax_walk.protocol.saves import WEIGHT_COPY_COUNT
+from parallax_walk.protocol.records import Kind, LedgerRow
+from parallax_walk.protocol.saves import WEIGHT_COPY_COUNT, get_kept_step
 from parallax_walk.protocol.state import get_remaining_lease_s
 
 # The first round after an election, a term or a wait that ended in a pass covers few updates or
@@ -51,12 +53,13 @@ class Coordinator:
         self._context = context
         self._replica = replica
         self._backups, backups.on_receipt = backups, self._start_round
+        self._keepers = KeeperTracker(context, replica)
         self._preparation: _Preparation | None = None
         self._alternatives: deque[Chain] = deque(maxlen=MAX_ALTERNATIVE_COUNT)
         self._sampled_at = -math.inf
         # The start and the weights of the last round that reached this site, from any coordinator.
         self._round_started_at, self._round_weights_hash = -math.inf, b""
-        self._round_keeper_count = 0
+        self._round_keeper_count = self._round_kept_step = 0
         self._round_election_id = replica.anchor.election_id
         self._was_round_transitional = False
         self._wakeup_at = self._requested_at = -math.inf
@@ -135,7 +138,9 @@ class Coordinator:
 
     def _is_round_due(self, is_coordinator: bool) -> bool:
         context, state = self._context, self._replica.state
-        has_news = is_coordinator and state.anchor.rank > state.witnessed.rank
+        has_news = is_coordinator and (
+            state.anchor.rank > state.witnessed.rank or self._has_late_keepers()
+        )
         if has_news or any(item.request.is_urgent for item in state.confirmations.values()):
             interval_s = get_round_interval_s(context)
             if self._was_round_transitional and has_log(context, self._replica.latest.chain):
@@ -152,6 +157,20 @@ class Coordinator:
             self._wakeup_at = due_at
             context.host.clock.call_later(due_at - now, context.request_poll)
         return now >= due_at
+
+    def _has_late_keepers(self) -> bool:
+        """Return whether reports that came after the last round would release further saves."""
+        witnessed, step = self._replica.state.witnessed, self._round_kept_step
+        return step < witnessed.step and step < self._keepers.find_kept_step(witnessed)
+
+    def _call_members(
+        self, committed: Chain, keeper_count: int = 0, rows: Sequence[LedgerRow] = ()
+    ) -> None:
+        step = self._keepers.find_kept_step(committed.anchor)
+        call_id = self._context.create_id()
+        self._replica.apply_input(StartWitnessRound(call_id, committed, keeper_count, rows, step))
+        # A round without backups announces no keepers, and a repeat would not either.
+        self._round_kept_step = max(self._round_kept_step, step)
 
     def _prepare_round(self, committed: Chain) -> None:
         context, record, sites = self._context, committed.anchor, set[int]()
@@ -179,10 +198,7 @@ class Coordinator:
             self._alternatives.clear()
             if committed.anchor.weights_hash == self._round_weights_hash:
                 keeper_count = max(keeper_count, self._round_keeper_count)
-            rows = self._backups.list_rows(committed.anchor)
-            replica.apply_input(
-                StartWitnessRound(context.create_id(), committed, keeper_count, rows)
-            )
+            self._call_members(committed, keeper_count, self._backups.list_rows(committed.anchor))
 
     def _bypass_preparation(self, is_coordinator: bool) -> None:
         """Turn to a later certificate that has backups, and renew the leases meanwhile.
@@ -207,7 +223,7 @@ class Coordinator:
                 self._start_round()
                 return
         if state.witnessed.rank[:2] == state.anchor.rank[:2] and self._is_round_due(False):
-            replica.apply_input(StartWitnessRound(context.create_id(), replica.witnessed))
+            self._call_members(replica.witnessed)
         if not is_coordinator:
             self._preparation = None
 
@@ -224,6 +240,7 @@ class Coordinator:
             self._round_started_at = self._context.get_time()
             self._round_weights_hash = record.weights_hash
             self._round_keeper_count = request.keeper_count
+            self._round_kept_step = get_kept_step(request)
             self._was_round_transitional = record.election_id != self._round_election_id or (
                 (record.closes_term or is_empty)
                 and record.rank > self._replica.state.witnessed.rank

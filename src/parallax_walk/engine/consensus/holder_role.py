@@ -72,7 +72,7 @@ class HolderRole:
         if replica.environment.can_write:
             self._writable_at = now
         if holder.can_take_token(replica.state):
-            replica.apply_input(TakeToken(expects_save=not self._receiver.is_quiet))
+            replica.apply_input(TakeToken(expects_save=True))
         if self._turn is None and holder.has_token(replica.state):
             self._start_turn()
         turn = self._turn

@@ -47,8 +47,8 @@ class ReceiverRole:
         self._log = log
         self._target = WeightTarget(context, weights, "save", COPY_PRIORITY)
         self._committed_records: list[Record] = []
-        # Since when a save has been witnessed without its keepers or its diff.
-        self._unprotected_since = math.inf
+        # Since when a save has been witnessed without its diff, or without progress of the keepers.
+        self._unprotected_since, self._kept_step = math.inf, 0
         self._backlog_since, self._behind_until = math.inf, -math.inf
         self._quiet_until = float("-inf")
         self._has_walk_started = replica.anchor.has_walk_started
@@ -58,7 +58,7 @@ class ReceiverRole:
 
     @property
     def is_quiet(self) -> bool:
-        """Whether the process was suspended so recently that it reports no save."""
+        """Whether the process was suspended so recently that its saves wait for newer messages."""
         return self._context.get_time() < self._quiet_until
 
     @property
@@ -99,14 +99,19 @@ class ReceiverRole:
         backlog_s = now - self._backlog_since
         if backlog_s > BACKLOG_TIMEOUT_S and (missing_count > 1 or self.is_behind):
             self._behind_until = now + min(backlog_s, MAX_REST_S)
-        needs_weights = False
+        needs_keepers = needs_diff = False
         for entry, _, kept_slot in saves:
             is_obtainable = not is_spare and self._log.require_diff(entry.record)
             if entry.record.slot <= witnessed.anchor.slot:
-                needs_weights |= kept_slot is None or not is_obtainable
-        if not needs_weights:
+                needs_keepers |= kept_slot is None
+                needs_diff |= not is_obtainable
+        old_step, self._kept_step = self._kept_step, self._replica.state.kept_step
+        if not (needs_keepers or needs_diff):
             self._unprotected_since, self._target.committed = math.inf, None
             return
+        # Keepers that advance are only late, and a download from them would delay them further.
+        if self._kept_step > old_step and not needs_diff:
+            self._unprotected_since = now
         self._unprotected_since = min(self._unprotected_since, now)
         timeout_s = self._get_keeper_timeout_s(witnessed.anchor.step - saves[0].entry.record.step)
         is_overdue = now - self._unprotected_since > timeout_s

@@ -1,5 +1,6 @@
 """Answering other sites' requests for weights."""
 
+import math
 from dataclasses import dataclass
 from itertools import product
 
@@ -15,6 +16,9 @@ from parallax_walk.overlay.router import LEDGER_PRIORITY, PUBLICATION_PRIORITY, 
 
 # That of complete weights which a site stores only as a further copy.
 COPY_PRIORITY = LEDGER_PRIORITY - 1
+# After preparing such a copy, a site refuses further ones for this multiple of the time it took.
+# That time includes the wait for a thread and a CPU, so an overloaded site prepares fewer.
+COPY_REST_RATIO, MAX_COPY_REST_S = 3.0, 10.0
 # A request can overtake the proposal that announces its weights.
 MIN_WAIT_S = 0.15
 MAX_WAIT_S = 1.8
@@ -62,6 +66,7 @@ class WeightServer:
         self._unrouted: dict[int, tuple[WeightsRequest, float]] = {}
         # The one request of COPY_PRIORITY for which this site is loading or encoding weights.
         self._copy_request: WeightsRequest | None = None
+        self._copy_started_at = self._copy_refused_until = -math.inf
         context.network.subscribe(WeightsRequest, self._receive_request)
 
     @property
@@ -99,10 +104,11 @@ class WeightServer:
             item in self._cache or item in self._files for item in request.weights_hashes
         ):
             # Each answer takes a compute thread, which the diffs and checkpoints of a walk need.
-            if self._copy_request is not None:
+            now = self._context.get_time()
+            if self._copy_request is not None or now < self._copy_refused_until:
                 self._context.network.send(origin, WeightsMissing(request.request_id))
                 return True
-            self._copy_request = request
+            self._copy_request, self._copy_started_at = request, now
         for weights_hash in request.weights_hashes:
             if entry := self._cache.get(weights_hash):
                 self._answer_from_memory(origin, request, entry)
@@ -202,7 +208,9 @@ class WeightServer:
     ) -> None:
         network = self._context.network
         if request is self._copy_request:
-            self._copy_request = None
+            now = self._context.get_time()
+            rest_s = min(COPY_REST_RATIO * (now - self._copy_started_at), MAX_COPY_REST_S)
+            self._copy_request, self._copy_refused_until = None, now + rest_s
         if isinstance(blob, ParallaxError) or not blob:
             network.send(origin, WeightsMissing(request.request_id))
             return
