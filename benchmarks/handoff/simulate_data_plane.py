@@ -6,13 +6,18 @@ A run is DEPTH[:VISIT_S[:WARMUP_S[:DURATION_S]]], and has a process of its own. 
 with the first visit. Visits are private, versions are published, and readers read.
 
 Weights and link rates are divided by --scale, and all other bytes of a frame take that much less
-time, so transfers last as long as at full size. Sizes are reported at full size. The simulator has
-no CPU limit, and its checker is off. CPU times leave out the link layer, and the arithmetic on
-weights is that of the scaled adapter.
+time, so transfers last as long as at full size. Sizes are reported at full size. The checker is
+off. The column of CPU times is measured here: it leaves out the link layer, and the arithmetic on
+weights is that of the scaled adapter. Work takes no simulated time unless --cpu gives it the fixed
+costs of testbed/simulator/cpu.py. This starves the acceptors in the second and third windows:
+
+    python -m benchmarks.handoff.simulate_data_plane scenarios/consortium-private.json 100 --cpu \
+        --fault starve:acceptors --cores 0.25 --fault-windows 2 --windows 5
 """
 
 import argparse
 import gc
+import math
 import statistics
 import sys
 import time
@@ -35,6 +40,7 @@ from parallax_walk.engine.routing import network
 from parallax_walk.overlay.router import Envelope
 from parallax_walk.testbed.scenario import load_scenario
 from parallax_walk.testbed.simulator import host, links, simulation, trainer
+from parallax_walk.testbed.simulator.cpu import CpuCosts
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.training.defaults import create_default_training
 
@@ -90,6 +96,8 @@ class Meter:
 
     def __init__(self, world, scale):
         self._world, self._scale = world, scale
+        # By epoch and slot, when each update without a `saved` event was proposed.
+        self._proposed_at = {}
         self._send_frame, world.links.send_frame = world.links.send_frame, self._count_frame
         world.listeners.append(self._count_event)
         for site_host in world.hosts.values():
@@ -103,7 +111,11 @@ class Meter:
     def reset_counts(self):
         self.frame_counts, self.sizes, self.cpu_s = Counter(), Counter(), Counter()
         self.sent_sizes, self.event_counts = Counter(), Counter()
-        self.records, self.saves = {}, []
+        self.records, self.saves, self.save_delays_s = {}, [], []
+        self.link_sizes = Counter()
+        for site_host in self._world.hosts.values():
+            if site_host.cpu:
+                site_host.cpu.used_s.clear()
         self.first_slot = max(
             item.engine.replica.anchor.slot for item in self._world.hosts.values()
         )
@@ -120,6 +132,7 @@ class Meter:
         self.frame_counts[name] += 1
         self.sizes[name] += size
         self.sent_sizes[site] += size
+        self.link_sizes[site, neighbor, name] += size
         frame = ScaledFrame(frame)
         frame.name, frame.scaled_size = name, max(1, size // self._scale)
         self._send_frame(site, neighbor, frame, priority)
@@ -142,9 +155,39 @@ class Meter:
 
     def _count_event(self, now, site, event, fields):
         self.event_counts[f"{event} {str(fields.get('cause', ''))[:48]}".strip()] += 1
+        if event == "proposed" and fields["kind"] == "update":
+            self._proposed_at[fields["epoch"], fields["slot"]] = now
         if event == "saved":
+            self.save_delays_s.append(
+                now - self._proposed_at.pop((fields["epoch"], fields["slot"]), now)
+            )
             self.saves.append(fields["train_s"])
             self.max_gap_s, self._saved_at = max(self.max_gap_s, now - self._saved_at), now
+
+    def describe_saves(self):
+        delays = " ".join(
+            f"{x:.2f}" for x in np.percentile(self.save_delays_s or [0], (50, 90, 99))
+        )
+        count = sum(self._world.loop.now - t > 10 for t in self._proposed_at.values())
+        return f"  record to saved, s (p50 p90 p99): {delays}; {count} unsaved after 10 s so far"
+
+    def describe_fullest_link(self, duration_s):
+        shares = {}
+        for (site, neighbor, name), size in self.link_sizes.items():
+            rate = self._scale * self._world.links.endpoints[site][neighbor].bytes_per_s
+            shares.setdefault((site, neighbor), Counter())[name] = size / rate / duration_s
+        link, by_name = max(shares.items(), key=lambda item: item[1].total())
+        parts = ", ".join(f"{name} {share:.0%}" for name, share in by_name.most_common(4))
+        return f"  fullest link {link}: offered {by_name.total():.0%} of its rate ({parts})"
+
+    def describe_modeled_cpu(self, duration_s):
+        hosts, acceptors = self._world.hosts, dict(find_tail(self._world).child_acceptors)
+        parts = []
+        for name, sites in (("acceptor", acceptors), ("other site", hosts.keys() - acceptors)):
+            used_s = sum((Counter(hosts[site].cpu.used_s) for site in sites), Counter())
+            shares = {kind: round(x / len(sites) / duration_s, 3) for kind, x in used_s.items()}
+            parts.append(f"{name} {sum(shares.values()):.3f} {shares}")
+        return f"  modeled cores, mean: {'; '.join(parts)}"
 
     def describe_counts(self, duration_s, row_count):
         updates = [item for item in self.records.values() if item.visit]
@@ -162,6 +205,9 @@ class Meter:
             f"{self.frame_counts.total() / count:.0f} frames, "
             f"{self.cpu_s.total() / count * 1e3:.1f} ms; diff {diff_size / 1e3:.0f} kB; "
             f"busiest sender {max(self.sent_sizes.values()) * 8e-6 / duration_s:.0f} Mb/s",
+            self.describe_saves(),
+            self.describe_fullest_link(duration_s),
+            *([self.describe_modeled_cpu(duration_s)] if self._world.hosts[0].cpu else []),
             f"  records: {dict(Counter(item.kind.value for item in self.records.values()))}",
             f"  events: {dict(events.most_common(row_count))}",
             f"    {'per update':20}{'kB':>10}{'frames':>10}{'B each':>10}{'CPU ms':>10}",
@@ -242,11 +288,24 @@ def start_sites(world):
     raise SystemExit(f"the sites did not start within {START_TIMEOUT_S} simulated seconds")
 
 
-def inject_fault(world, fault):
-    """`fault` is KIND:TARGET. It lasts until the end of the run."""
-    kind, target = fault.split(":")
+def find_tail(world):
     chains = (item.engine.replica.latest.chain for item in world.hosts.values())
-    tail = max((chain.tail for chain in chains), key=lambda record: record.slot)
+    return max((chain.tail for chain in chains), key=lambda record: record.slot)
+
+
+def set_cpu(world, sites, costs, core_count):
+    for site in sites:
+        world.machines[site].cpu_costs, world.machines[site].core_count = costs, core_count
+        world.hosts[site].update_cpu_time()
+
+
+def inject_fault(world, fault, core_count):
+    """`fault` is KIND:TARGET. Only `starve` ends before the run does."""
+    (kind, target), tail = fault.split(":"), find_tail(world)
+    if kind == "starve":
+        sites = {"all": world.hosts, "acceptors": dict(tail.child_acceptors)}[target]
+        set_cpu(world, sites, world.machines[0].cpu_costs, core_count)
+        return
     acceptors, endpoints = [site for site, _ in tail.child_acceptors], world.links.endpoints
     others = (site for site in world.hosts if site not in acceptors)
     site = {
@@ -276,13 +335,17 @@ def measure_run(arguments, run):
         world.listeners.append(partial(print_event, arguments.trace.split(",")))
     start_sites(world)
     meter, checkpoint_meter = Meter(world, arguments.scale), CheckpointMeter(world, arguments.scale)
+    costs = CpuCosts(**dict(arguments.cost)).scale_sizes(arguments.scale) if arguments.cpu else None
+    set_cpu(world, world.hosts, costs, math.inf)
     world.loop.run_until(lambda: world.event_counts["visit_started"], START_TIMEOUT_S)
     world.loop.run_for(warmup_s)
     for index in range(arguments.windows):
         meter.reset_counts()
         checkpoint_meter.reset_counts()
         if index == 1 and arguments.fault:
-            inject_fault(world, arguments.fault)
+            inject_fault(world, arguments.fault, arguments.cores)
+        elif index == 1 + arguments.fault_windows:
+            set_cpu(world, world.hosts, costs, math.inf)
         world.loop.run_for(duration_s)
         print(
             f"depth {depth}, visits of {visit_s:g} s, {duration_s:g} s after "
@@ -311,8 +374,13 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--windows", type=int, default=1, help="consecutive measurements")
     parser.add_argument(
-        "--fault", help="kill|disk|link|links:holder|acceptor|hub, from the second window on"
+        "--fault",
+        help="kill|disk|link|links:holder|acceptor|hub or starve:acceptors|all, from window 2 on",
     )
+    parser.add_argument("--cpu", action="store_true", help="work takes simulated CPU time")
+    parser.add_argument("--cost", type=parse_setting, action="append", default=[], metavar="K=V")
+    parser.add_argument("--cores", type=float, default=0.25, help="of each starved site")
+    parser.add_argument("--fault-windows", type=int, default=3, help="the length of `starve`")
     parser.add_argument("--scale", type=int, default=32)
     parser.add_argument("--warmup", type=float, default=20.0, help="simulated seconds")
     parser.add_argument("--duration", type=float, default=20.0, help="simulated seconds")

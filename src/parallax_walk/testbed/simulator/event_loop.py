@@ -34,6 +34,8 @@ class Process:
         self.backlog: list[tuple[Callable[..., None], tuple[Any, ...]]] | None = None
         # The CPU time of each callback, and those that wait for the CPU.
         self.callback_s = 0.0
+        # With a model of the CPU, when the work of the last callback ends.
+        self.busy_until = 0.0
         self.run_queue: deque[tuple[Callable[..., None], tuple[Any, ...]]] = deque()
 
     @property
@@ -53,6 +55,11 @@ class EventLoop:
     ) -> None:
         heappush(self._queue, (self.now + delay_s, next(self._sequence), process, callback, args))
 
+    def call_at(
+        self, time: float, process: Process | None, callback: Callable[..., None], *args: Any
+    ) -> None:
+        heappush(self._queue, (time, next(self._sequence), process, callback, args))
+
     def run_script(self, script: Iterator[float]) -> None:
         """Run a generator that yields the seconds to wait before each of its further steps."""
         if (delay_s := next(script, None)) is not None:
@@ -68,7 +75,9 @@ class EventLoop:
                 raise ViolationError(f"liveness: busy loop in {callback.__qualname__}")
             self.now = due_at
             self.event_count += 1
-            if process is not None and (process.callback_s or process.run_queue):
+            if process is not None and (
+                process.callback_s or process.run_queue or process.busy_until > due_at
+            ):
                 process.run_queue.append((callback, args))
                 if len(process.run_queue) == 1:
                     self.call_later(process.callback_s, None, self._run_queued_callback, process)
@@ -86,6 +95,9 @@ class EventLoop:
             if process.backlog is not None:
                 process.backlog += process.run_queue
             process.run_queue.clear()
+            return
+        if process.busy_until > self.now:
+            self.call_at(process.busy_until, None, self._run_queued_callback, process)
             return
         callback, args = process.run_queue.popleft()
         if process.run_queue:

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from parallax_walk.config.manifest import Manifest
@@ -10,6 +11,7 @@ from parallax_walk.engine.host import Evaluator, Trainer
 from parallax_walk.errors import ParallaxError
 from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.protocol.steps import EPOCH_UNIX_TIME
+from parallax_walk.testbed.simulator.cpu import MAX_CORE_COUNT, Cpu
 from parallax_walk.testbed.simulator.event_loop import ProcessCrash
 from parallax_walk.testbed.simulator.links import LinkedProcess
 from parallax_walk.testbed.simulator.machine import Machine
@@ -53,14 +55,42 @@ class SimulatedHost(LinkedProcess):
         self.disk_slow_until = self.trainer_hung_until = float("-inf")
         # When a read or a compute job last failed, or the process last lacked CPU time.
         self.impaired_at = float("-inf")
+        self.cpu: Cpu | None = None
         self.update_cpu_time()
         self._io_jobs: deque[tuple[Callable[[], Any], Callable[[Any], None]]] = deque()
 
     def update_cpu_time(self) -> None:
-        """Apply the machine's `cpu_delay_s`."""
+        """Apply the machine's `cpu_delay_s`, `cpu_costs` and `core_count`."""
+        if self.cpu is None and self._machine.cpu_costs is not None:
+            self.cpu = Cpu(self._machine.cpu_costs, self._loop, self)
+            # A new process has no engine yet.
+            self._loop.call_later(0, self, self._charge_engine_calls, self.cpu)
+        if self.cpu is not None:
+            self.cpu.core_count = self._machine.core_count
         if self._machine.cpu_delay_s or self.callback_s > self._simulation.schedule.callback_s:
             self.impaired_at = self._loop.now
         self.callback_s = self._simulation.schedule.callback_s + self._machine.cpu_delay_s
+
+    def _charge_engine_calls(self, cpu: Cpu) -> None:
+        engine, costs = self.engine, cpu.costs
+        receive_frame, poll, propose = engine.receive_frame, engine._poll, engine._proposer.propose
+
+        def charge_frame(neighbor: int, frame: bytes) -> None:
+            cpu.charge_loop("frames", costs.received_frame_s + len(frame) * costs.frame_byte_s)
+            receive_frame(neighbor, frame)
+
+        def charge_poll() -> None:
+            cpu.charge_loop("polls", costs.poll_s + costs.log_poll_s * engine.diff_log.is_following)
+            if cpu.core_count < MAX_CORE_COUNT:
+                self.impaired_at = self._loop.now
+            poll()
+
+        def charge_proposal(*arguments: Any, **keywords: Any) -> None:
+            cpu.charge_loop("proposals", costs.proposal_s)
+            propose(*arguments, **keywords)
+
+        vars(engine).update(receive_frame=charge_frame, _poll=charge_poll)
+        vars(engine._proposer).update(propose=charge_proposal)
 
     def get_time(self) -> float:
         return self._loop.now * self._machine.clock_rate + self.clock_offset_s
@@ -74,9 +104,17 @@ class SimulatedHost(LinkedProcess):
     def send_frame(self, neighbor: int, frame: bytes, priority: int) -> None:
         if self._machine.crash_point is not None:
             self._pass_crash_point("send")
-        self._simulation.links.send_frame(self.site, neighbor, frame, priority)
+        send_frame = self._simulation.links.send_frame
+        if (cpu := self.cpu) is None:
+            send_frame(self.site, neighbor, frame, priority)
+        else:
+            sent_at = cpu.charge_loop("frames", cpu.costs.sent_frame_s)
+            arguments = self.site, neighbor, frame, priority
+            self._loop.call_at(sent_at, None, send_frame, *arguments)
 
     def run_io(self, function: Callable[[], Any], callback: Callable[[Any], None]) -> None:
+        if self.cpu is not None:
+            self.cpu.charge_loop("disk", self.cpu.costs.disk_job_s)
         self._io_jobs.append((function, callback))
         if len(self._io_jobs) == 1:
             self._schedule_disk_step(self._write_to_disk)
@@ -86,6 +124,8 @@ class SimulatedHost(LinkedProcess):
         delay_s = self._random.uniform(0.0001, 0.001) + COMPUTE_S_PER_PARAMETER * parameter_count
         if self._draw_failure(self._machine.compute_error_share):
             self._loop.call_later(delay_s, self, callback, ParallaxError(COMPUTE_ERROR_MESSAGE))
+        elif self.cpu is not None:
+            self.cpu.submit_job(function, partial(_call_function, function), callback)
         else:
             self._loop.call_later(delay_s, self, lambda: callback(_call_function(function)))
 

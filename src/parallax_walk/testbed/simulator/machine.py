@@ -1,10 +1,12 @@
 """The part of a site that outlives its processes, and what an operator can do to it."""
 
+import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from parallax_walk.protocol.records import Voter
 from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.testbed.simulator.cpu import CpuCosts
 from parallax_walk.testbed.simulator.disk import SimulatedDisk, VolatileCounter
 
 
@@ -58,6 +60,9 @@ class Machine:
     compute_error_share: float = 0.0
     # The CPU time that a lack of CPU adds to each callback.
     cpu_delay_s: float = 0.0
+    # With costs, work takes CPU time, and the process gets at most `core_count` cores.
+    cpu_costs: CpuCosts | None = None
+    core_count: float = math.inf
     # The number of faults that keep the process from starting.
     stop_count: int = 0
     crash_point: CrashPoint | None = None
