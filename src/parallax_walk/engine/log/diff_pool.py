@@ -13,7 +13,7 @@ from parallax_walk.engine.weights.assembly import Assembly
 from parallax_walk.engine.weights.bulk_tree import plan_bulk_paths
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.errors import CorruptDataError, ParallaxError
-from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, create_tree
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, Branch, create_tree
 from parallax_walk.protocol.records import Record, compute_hash
 from parallax_walk.protocol.saves import get_diff_hash
 
@@ -179,7 +179,8 @@ class DiffPool:
 
     def send_diff(
         self, diff_hash: bytes, blob: bytes, priorities: Mapping[int, int], needs_receipt: bool
-    ) -> None:
+    ) -> list[Branch]:
+        """Return the tree on which the chunks were sent."""
         network = self._context.network
         if len(priorities) > 1:
             view, slow_s = network.topology.get_view(), len(blob) / network.slowest_bytes_per_s
@@ -193,6 +194,7 @@ class DiffPool:
             for index, piece in enumerate(pieces)
         ]
         network.send_on_tree(tree, None, chunks)
+        return tree
 
     def poll(self) -> None:
         now = self._context.get_time()

@@ -62,6 +62,15 @@ def plan_committee(
     return CommitteeFields(committee, learner)
 
 
+def may_admit_learner(context: Context, parent: Record) -> bool:
+    """Return whether the child of `parent` would name the learner, given the learner's receipt."""
+    return (
+        parent.learner is not None
+        and not parent.slot % placement.SPREAD_REBALANCE_SLOTS
+        and _is_term_over(context, parent, [site for site, _ in parent.child_acceptors])
+    )
+
+
 def _is_term_over(context: Context, parent: Record, sites: list[int]) -> bool:
     duration_ms = 0 if parent.closes_term else parent.walk_time_ms - parent.term_start_ms
     if duration_ms >= 1000 * TERM_DEADLINE_COUNT * context.manifest.walk.visit_deadline_s:
