@@ -290,3 +290,14 @@ def test_acceptor_that_lags_behind_is_replaced(monkeypatch):
     cut_off_log(simulation, site)
     assert simulation.loop.run_until(lambda: site not in simulation.list_acceptors(), 8)
     assert simulation.checker.chosen[-1].epoch == 0
+
+
+def test_coordinator_that_also_lags_without_its_role_is_replaced(monkeypatch):
+    monkeypatch.setattr(lag, "LAG_TIMEOUT_S", 1.0)
+    simulation = create_simulation()
+    engine = simulation.hosts[simulation.list_acceptors()[0]].engine
+    site, topology = engine._coordinator.find_coordinator(), engine.context.topology
+    cut_off_log(simulation, site)
+    assert simulation.loop.run_until(lambda: engine._coordinator.find_coordinator() != site, 2)
+    assert not topology.is_impaired(site)
+    assert simulation.loop.run_until(lambda: site not in simulation.list_acceptors(), 8)

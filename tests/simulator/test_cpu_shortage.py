@@ -6,34 +6,25 @@ import pytest
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.config.privacy import PrivacySettings
-from tests.simulator.known_violations import (
-    check_known_bug,
-    check_known_bug_with_seeds,
-    expect_failure,
-)
+from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 DEADLINE_S = 2.0
 DEPTH_BUG = expect_failure("the depth does not shrink while visits overrun their deadline")
 
 
-@expect_failure("late replies under a general load count as the slowness of single acceptors")
-def test_equal_load_replaces_no_acceptor():
-    def run_seed(seed):
-        simulation = ScriptedSimulation(
-            12, seed, link_offsets=(1, 3), walk=WalkSettings(), lookahead_depth=4
-        )
-        simulation.loop.run_for(3)
-        acceptors = set(simulation.list_acceptors())
-        for site in simulation.sites:
-            simulation.machines[site].cpu_delay_s = 0.01
-            simulation.hosts[site].update_cpu_time()
-        # A term lasts 60 s.
-        return not simulation.loop.run_until(
-            lambda: set(simulation.list_acceptors()) != acceptors, 30
-        )
-
-    check_known_bug_with_seeds(run_seed, 1, 5)
+@pytest.mark.parametrize("seed", range(5))
+def test_equal_load_replaces_no_acceptor(seed):
+    simulation = ScriptedSimulation(
+        12, seed, link_offsets=(1, 3), walk=WalkSettings(), lookahead_depth=4
+    )
+    simulation.loop.run_for(3)
+    for site in simulation.sites:
+        simulation.machines[site].cpu_delay_s = 0.01
+        simulation.hosts[site].update_cpu_time()
+    acceptors = set(simulation.list_acceptors())
+    # A term lasts 60 s.
+    assert not simulation.loop.run_until(lambda: set(simulation.list_acceptors()) != acceptors, 30)
 
 
 def share_core(simulation):

@@ -82,7 +82,7 @@ class SiteEngine:
         if site_id not in site_ids:
             raise ConfigurationError(f"site_id {site_id!r} is not in manifest {manifest.serial}")
         self._host = host
-        self._is_poll_requested = self._was_busy = False
+        self._is_poll_requested = self._was_busy = self._was_yielding = False
         self._tick_at = float("inf")
         self._polled_at, self._save_started_at = host.clock.get_time(), float("-inf")
         self._save_hashes: Set[bytes] = set()
@@ -387,10 +387,21 @@ class SiteEngine:
             is_durable=is_durable,
             is_witness=can_write and not state.identity.has_lost_state,
             has_slow_disk=has_slow_disk,
-            is_lagging=self.diff_log.is_lagging,
+            is_lagging=self._update_yielding() or self.diff_log.is_lagging,
             voter_id=voter_id,
             manifest_serial=self.manifests.get_stored_serial(),
         )
+
+    def _update_yielding(self) -> bool:
+        """A yielding site sets `is_lagging` too, so that release 0.6.0 picks the same successor."""
+        is_yielding = self.diff_log.lag.update_yielding(
+            self.context.get_time(),
+            lambda: self._coordinator.find_coordinator() == self.context.site,
+        )
+        if is_yielding != self._was_yielding:
+            self._was_yielding = is_yielding
+            self._link_state.advertise_extensions(is_yielding=is_yielding)
+        return is_yielding
 
     def _should_defer_turn(self) -> bool:
         """Return whether this site, whose disk is slow, stays off the route after its last token.

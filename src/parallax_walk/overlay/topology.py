@@ -59,6 +59,8 @@ class AdvertisementExtensions(msgspec.Struct, frozen=True, omit_defaults=True):
     # This process has found its state wiped or restored, or has spent privacy budget although it
     # had no record after genesis. Otherwise a site without state may be a newly enrolled one.
     may_have_run: bool = False
+    # `is_lagging` only passes the role of the coordinator on, and the site still keeps its log.
+    is_yielding: bool = False
     # This process requests, sends and stores the snapshots of witness rounds.
     has_snapshots: bool = False
 
@@ -171,8 +173,12 @@ class Topology:
     def is_impaired(self, site: int) -> bool:
         """Return whether `site` has been measured as too slow for an acceptor's work."""
         item = self.advertisements.get(site)
-        is_slow = item is not None and (item.is_lagging or item.has_slow_disk or item.is_unstable)
-        return is_slow or site in self._measured.site_rates
+        is_slow = item is not None and (item.has_slow_disk or item.is_unstable)
+        return is_slow or self.has_lagging_log(site) or site in self._measured.site_rates
+
+    def has_lagging_log(self, site: int) -> bool:
+        item = self.advertisements.get(site)
+        return item is not None and item.is_lagging and not decode_extensions(item).is_yielding
 
     def is_running(self, holder: Holder) -> bool:
         site, boot_id = holder

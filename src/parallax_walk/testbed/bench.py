@@ -158,6 +158,9 @@ def write_results(
             "hash": record.hash.hex(),
             "parent_hash": record.parent_hash.hex(),
             "weights_hash": record.weights_hash.hex(),
+            "next_acceptors": [
+                manifest.sites[voter.site].site_id for voter in record.next_acceptors or ()
+            ],
         }
         for record in records
     )

@@ -70,7 +70,7 @@ class DiffLog:
         self._observed_chain: Chain | None = None
         self._committed_at = self._connected_at = context.get_time()
         self._uncommitted_since = math.inf
-        self._lag = LagMonitor()
+        self.lag = LagMonitor()
         self._target = WeightTarget(context, weights, FETCH_PURPOSE, ACCEPTOR_PRIORITY)
         self._appended_hash = b""
         self._chain_length = self._magnitude_bound = 0
@@ -84,7 +84,7 @@ class DiffLog:
 
     @property
     def is_lagging(self) -> bool:
-        return self._lag.is_lagging(self._context.get_time())
+        return self.lag.is_lagging(self._context.get_time())
 
     def store_checkpoint(self, entry: CachedWeights) -> None:
         """Write committed weights as a snapshot, which releases the diffs before them."""
@@ -157,7 +157,7 @@ class DiffLog:
                 self.observe_chain(chain)
         is_behind = is_log_site and not self._pool.is_log_current
         download_s = context.snapshot_size / context.network.slowest_bytes_per_s
-        self._lag.record_state(is_behind, self._committed_at, now, download_s)
+        self.lag.record_state(is_behind, self._committed_at, now, download_s)
         self._pool.poll()
 
     def find_missing_author(self) -> int | None:

@@ -1,6 +1,7 @@
 """Whether a site's log keeps up with the walk."""
 
 import math
+from collections.abc import Callable
 
 from parallax_walk.protocol.records import Record
 
@@ -11,6 +12,10 @@ LAG_TIMEOUT_S = 5.0
 RECOVERY_SHARE = 0.5
 # The site then advertises that it lags for a time that doubles within this range.
 MIN_LAGGING_S, MAX_LAGGING_S = 15.0, 480.0
+# A coordinator has more work than the other acceptors, so it falls behind first when all are short
+# of CPU time. After this share of the timeout it passes that role on for MIN_LAGGING_S, and gets
+# the whole timeout to catch up without it.
+YIELD_TIMEOUT_SHARE = 0.3
 
 
 def may_lack_log(anchor: Record, site: int) -> bool:
@@ -24,11 +29,18 @@ class LagMonitor:
     def __init__(self) -> None:
         self._behind_s = 0.0
         self._measured_at = math.inf
-        self._lagging_until = -math.inf
+        self._lagging_until = self._yielding_until = -math.inf
         self._duration_s = 0.0
 
     def is_lagging(self, now: float) -> bool:
         return now < self._lagging_until
+
+    def update_yielding(self, now: float, is_coordinator: Callable[[], bool]) -> bool:
+        """Return whether this site declines to coordinate, although its log does not lag yet."""
+        is_falling_behind = self._behind_s > YIELD_TIMEOUT_SHARE * LAG_TIMEOUT_S
+        if is_falling_behind and now >= self._yielding_until and is_coordinator():
+            self._behind_s, self._yielding_until = 0.0, now + MIN_LAGGING_S
+        return now < self._yielding_until and not self.is_lagging(now)
 
     def record_state(
         self, is_behind: bool, committed_at: float, now: float, download_s: float

@@ -74,14 +74,14 @@ def is_spare_acceptor(context: Context, chain: Chain, site: int) -> bool:
     view, known = topology.get_view(), topology.advertisements
     if site not in view.reachable or site not in known:
         return False
-    is_lagging = known[site].is_lagging and has_log(context, chain)
+    is_lagging = topology.has_lagging_log(site) and has_log(context, chain)
     if not (is_lagging or is_outpaced(context, chain, site)):
         return False
     faster_voters = [
         voter
         for voter in filter(topology.is_present, chain.get_voters())
         if voter.site in view.durable
-        and not known[voter.site].is_lagging
+        and not topology.has_lagging_log(voter.site)
         and (is_lagging or get_rate(voter.site) > get_rate(site))
     ]
     return all(has_quorum(record, faster_voters) for record in (chain.anchor, chain.tail))
