@@ -19,6 +19,9 @@ from parallax_walk.protocol.saves import get_diff_hash
 
 # Each of the two groups of diffs may take this much memory, plus that of two sets of weights.
 MEMORY_BUDGET_BYTES = 64 << 20
+# Beyond that, this many diffs for each visit of the depth may wait for the token, because those of
+# slow sites and of sites that have passed wait longer. They take at most the second multiple of it.
+WAITING_DIFFS_PER_VISIT, MAX_BUDGET_RATIO = 3, 16
 # A diff waits for the token, and once it is in the log, for the acceptors that lag behind.
 WAITING_TIMEOUT_S, LOGGED_TIMEOUT_S = 300.0, 10.0
 MAX_ASSEMBLY_COUNT = 256
@@ -38,6 +41,8 @@ CHECK_RETRY_INTERVAL_S = 0.25
 class PooledDiff:
     blob: bytes
     added_at: float = 0.0
+    # The number of diffs that its queue had taken before it.
+    sequence_number: int = 0
     # None until a check has given a verdict. An error of this machine is none.
     summary: DiffSummary | CorruptDataError | None = None
     # The earliest time of the next check. It is infinite while one runs.
@@ -64,16 +69,23 @@ class _Fetch:
 
 
 class _DiffQueue:
-    """Diffs by hash, oldest first, within a limit of size and of age."""
+    """Diffs by hash, oldest first, within a limit of size and of age.
 
-    def __init__(self, context: Context, timeout_s: float) -> None:
+    A diff is normally used before `get_window_length()` further ones have been added.
+    """
+
+    def __init__(
+        self, context: Context, timeout_s: float, get_window_length: Callable[[], int]
+    ) -> None:
         self._context = context
         self._timeout_s = timeout_s
+        self._get_window_length = get_window_length
         self.diffs: dict[bytes, PooledDiff] = {}
-        self._size = 0
+        self._size = self._added_count = 0
 
     def add_diff(self, diff_hash: bytes, diff: PooledDiff) -> None:
         self.diffs[diff_hash], diff.added_at = diff, self._context.get_time()
+        diff.sequence_number, self._added_count = self._added_count, self._added_count + 1
         self._size += len(diff.blob)
         self.evict_diffs()
 
@@ -87,8 +99,14 @@ class _DiffQueue:
         max_size = MEMORY_BUDGET_BYTES + 4 * self._context.manifest.model.parameter_count
         while self.diffs:
             diff_hash, oldest = next(iter(self.diffs.items()))
-            if self._size <= max_size and oldest.added_at > min_time:
-                return
+            if oldest.added_at > min_time:
+                if self._size <= max_size:
+                    return
+                if self._added_count - oldest.sequence_number <= self._get_window_length():
+                    if self._size <= max_size + (MAX_BUDGET_RATIO - 1) * MEMORY_BUDGET_BYTES:
+                        return
+                    # The oldest is needed next, so evicting it would lose each diff before its use.
+                    diff_hash = next(reversed(self.diffs))
             self.pop_diff(diff_hash)
 
 
@@ -99,8 +117,8 @@ class DiffPool:
         self._context = context
         self._files = files
         # The diffs that no record has named yet, and the others.
-        self._waiting = _DiffQueue(context, WAITING_TIMEOUT_S)
-        self._logged = _DiffQueue(context, LOGGED_TIMEOUT_S)
+        self._waiting = _DiffQueue(context, WAITING_TIMEOUT_S, self._count_expected_diffs)
+        self._logged = _DiffQueue(context, LOGGED_TIMEOUT_S, lambda: 0)
         self._incoming: dict[tuple[int, bytes], _Incoming] = {}
         self._fetches: dict[bytes, _Fetch] = {}
         # When a chunk last came from each site, and from any.
@@ -127,10 +145,16 @@ class DiffPool:
     def add_diff(self, diff_hash: bytes, blob: bytes, receipt_site: int | None = None) -> None:
         """Check `blob`, which has `diff_hash`, and then send a receipt to `receipt_site`."""
         if (diff := self.get_diff(diff_hash)) is None:
-            self._waiting.add_diff(diff_hash, diff := PooledDiff(blob))
+            queue = self._logged if diff_hash in self._fetches else self._waiting
+            queue.add_diff(diff_hash, diff := PooledDiff(blob))
         if receipt_site is not None:
             diff.receipt_sites.append(receipt_site)
         self._check_diff(diff_hash, diff)
+
+    def _count_expected_diffs(self) -> int:
+        context = self._context
+        depth = context.manifest.training.get_lookahead_depth(context.witnessed.update_count)
+        return WAITING_DIFFS_PER_VISIT * min(depth + 1, len(context.manifest.sites))
 
     def _check_diff(self, diff_hash: bytes, diff: PooledDiff) -> None:
         context = self._context
