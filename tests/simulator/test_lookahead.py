@@ -3,6 +3,7 @@
 from collections import Counter
 from unittest.mock import patch
 
+import pytest
 from msgspec.structs import replace
 
 from parallax_walk.config.privacy import PrivacySettings
@@ -152,8 +153,10 @@ def test_work_on_a_committed_ancestor_is_dropped_for_its_age():
     assert "the token did not arrive" in causes
 
 
-def test_stalled_walk_drops_its_results_and_trains_no_more():
-    simulation = ScriptedSimulation(7, lookahead_depth=4)
+@pytest.mark.parametrize("is_private", [False, True])
+def test_stalled_walk_keeps_only_charged_results_and_trains_no_more(is_private):
+    privacy = PrivacySettings(enabled=is_private)
+    simulation = ScriptedSimulation(7, lookahead_depth=4, privacy=privacy)
     simulation.wait_for_saves(10)
     survivors = get_newest_route(simulation)[2:5]
     simulation.stop_sites(simulation.list_others(survivors))
@@ -161,7 +164,8 @@ def test_stalled_walk_drops_its_results_and_trains_no_more():
     assert any(simulation.hosts[site].engine.context.has_early_visit for site in survivors)
     counts = count_events(simulation)
     simulation.loop.run_for(LIFETIME_DEADLINE_COUNT * simulation.manifest.walk.visit_deadline_s + 5)
-    assert not any(simulation.hosts[site].engine.context.has_early_visit for site in survivors)
+    has_visit = any(simulation.hosts[site].engine.context.has_early_visit for site in survivors)
+    assert has_visit == is_private
     assert counts["early_visit_started"] == 0
 
 

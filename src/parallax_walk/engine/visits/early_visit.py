@@ -3,11 +3,13 @@
 import math
 from dataclasses import dataclass
 
+from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.engine.visits.early_update import EarlyUpdate
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.forks import is_ancestor
 from parallax_walk.protocol.records import Record
+from parallax_walk.training.settings_change import is_result_usable
 
 
 @dataclass(slots=True)
@@ -33,6 +35,26 @@ class EarlyVisit:
     has_had_turn: bool = False
     was_proposed: bool = False
     result: EarlyUpdate | ParallaxError | None = None
+
+    @property
+    def is_charged(self) -> bool:
+        """Whether dropping the visit would waste privacy budget."""
+        return self.settings.privacy.enabled and not isinstance(self.result, ParallaxError)
+
+    def adopt_settings(self, manifest: Manifest) -> bool:
+        """Return whether the training settings of `manifest` admit the result."""
+        if self.settings != manifest.training:
+            count, step = manifest.model.parameter_count, self.ancestor.update_count + self.max_age
+            if not is_result_usable(self.settings, manifest.training, count, step, self.max_age):
+                return False
+            self.settings = manifest.training
+        return True
+
+    def exclude_stall(self, duration_s: float) -> None:
+        """A result waits for quorums, so a stall of the walk is no part of its turnaround."""
+        if self.ready_at == math.inf:
+            self.started_at += duration_s
+            self.origin_at += duration_s
 
     def is_discarded(self, tail: Record, is_holder: bool) -> bool:
         """Return whether `tail` shows that the token does not descend from the ancestor.

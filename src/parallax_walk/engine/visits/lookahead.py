@@ -27,8 +27,8 @@ from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.walk.bounds import get_max_delay_updates
 from parallax_walk.walk.state import ROUTE_LENGTH, get_data_position
 
-# A result is dropped once the token has stood still for this many visit deadlines, so that a
-# stalled walk does not later release an update from notes that have been amended since.
+# The walk counts as stalled once the token has stood still for this many visit deadlines. A visit
+# that no budget has paid for is then dropped, and any data command drops the others.
 LIFETIME_DEADLINE_COUNT = 3
 # A finished visit that has missed this many turns is reported once.
 REPORTED_PASS_COUNT = 4
@@ -274,19 +274,21 @@ class Lookahead:
         lifetime_s = LIFETIME_DEADLINE_COUNT * context.manifest.walk.visit_deadline_s
         is_paced = schedule.pace.interval_s > 0
         is_expired = now > visit.progress[1] + max(lifetime_s, 2 * KEEPALIVE_INTERVAL_S * is_paced)
-        if visit.progress[0] != tail.slot:
+        if is_expired and visit.is_charged:
+            visit.exclude_stall(now - visit.progress[1])
+        if is_expired or visit.progress[0] != tail.slot:
             visit.progress = tail.slot, now
         if visit.is_discarded(tail, is_holder):
             cause = "the ancestor was discarded"
         elif visit.data_position != get_data_position(schedule.walk, context.site):
             cause = "the data position changed"
-        elif visit.settings != context.manifest.training:
+        elif not visit.adopt_settings(context.manifest):
             cause = "the training settings changed"
         elif context.visit_backoff.is_excluded_for_fault:
             cause = "the machine is faulty"
         elif context.host.trainer.has_removed_notes():
             cause, self.has_discarded_visit = "notes were removed", True
-        elif is_expired or tail.step > visit.due_step:
+        elif (is_expired and not visit.is_charged) or tail.step > visit.due_step:
             cause, self._started_at_step = "the token did not arrive", tail.step
         else:
             # A holder sends the token first, and then any copy that a new acceptor lacks.
@@ -294,6 +296,10 @@ class Lookahead:
                 self._stage_result(visit)
             return
         self._set_visit(None)
+        # A failure can take the site off the route, so that no turn reports it.
+        error = visit.result if visit.settings == context.manifest.training else None
+        if isinstance(error, ParallaxError) and not isinstance(error, MachineFaultError):
+            context.log_event(events.VisitFailed(visit.ancestor.slot + 1, str(error)))
         context.log_event(events.EarlyVisitDropped(step=visit.ancestor.step, cause=cause))
 
     def _set_visit(self, visit: EarlyVisit | None) -> None:

@@ -1,0 +1,92 @@
+"""Which early visits are dropped, and what the log says about them."""
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.engine.visits.outcome import OVERDUE_MESSAGE
+from parallax_walk.errors import WorkerError
+from parallax_walk.walk.state import decode_walk_state
+from tests.simulator.scripted import ScriptedSimulation
+
+SITE_COUNT = 7
+# Longer than the acceptors keep a staged diff.
+STALL_S = 320
+
+
+def create_simulation():
+    simulation, events = ScriptedSimulation(SITE_COUNT, lookahead_depth=4), []
+    simulation.wait_for_saves(10)
+    simulation.listeners.append(lambda time, site, *event: events.append((site, *event)))
+    return simulation, events
+
+
+def list_causes(events, name):
+    return [fields["cause"] for _, event, fields in events if event == name]
+
+
+def list_sites_with_visits(simulation):
+    return [x for x in simulation.sites if simulation.hosts[x].engine.context.has_early_visit]
+
+
+def test_failure_that_takes_the_site_off_the_route_is_logged_once():
+    simulation, events = create_simulation()
+    host = simulation.hosts[0]
+
+    def fail_visit(manifest, weights, step, data_position, callback, **options):
+        host.trainer.get_error = lambda: "the notes are unreadable"
+        callback(WorkerError("the notes are unreadable"))
+
+    host.trainer.start_visit = fail_visit
+    assert simulation.loop.run_until(lambda: list_causes(events, "early_visit_dropped"), 60)
+    assert list_causes(events, "visit_failed") == ["the notes are unreadable"]
+
+
+@pytest.mark.parametrize("cause", ["order", "partition"])
+def test_charged_results_are_committed_after_a_long_stall(cause):
+    simulation, events = create_simulation()
+    simulation.send_read = lambda *_: None
+    chosen, loop = simulation.checker.chosen, simulation.loop
+    resume_walk = simulation.authority.pause_walk() if cause == "order" else None
+    for site in () if resume_walk else simulation.sites:
+        simulation.set_isolated([site], True)
+    loop.run_for(10)
+    sites, step = list_sites_with_visits(simulation), chosen[-1].step
+    events.clear()
+    loop.run_for(STALL_S)
+    assert len(sites) >= 3 and list_sites_with_visits(simulation) == sites
+    for site in () if resume_walk else simulation.sites:
+        simulation.set_isolated([site], False)
+    if resume_walk:
+        resume_walk()
+    simulation.wait_for_saves(2 * SITE_COUNT)
+    # An election may discard the uncommitted records of the partition.
+    assert set(list_causes(events, "early_visit_dropped")) <= {"the ancestor was discarded"}
+    assert OVERDUE_MESSAGE not in list_causes(events, "visit_failed")
+    assert any(x.visit and x.visit.ancestor.step < step < x.step for x in chosen)
+    walk = decode_walk_state(simulation.hosts[0].engine.replica.committed.entries[0].walk_state)
+    assert walk.typical_turnaround_ms < 5000
+
+
+@pytest.mark.parametrize(
+    ("training_changes", "privacy_changes", "is_dropped"),
+    [
+        ({"sequence_length": 512}, {}, False),
+        ({}, {"planned_visit_count": 2000, "full_speed_steps": 90_000}, False),
+        ({"lookahead_depth": 2}, {}, True),
+        ({"learning_rate": 3e-4}, {}, True),
+        ({}, {"epsilon": 7.0}, True),
+    ],
+)
+def test_only_a_change_that_affects_a_result_drops_it(
+    training_changes, privacy_changes, is_dropped
+):
+    simulation, events = create_simulation()
+    manifest = simulation.manifest
+    privacy = replace(manifest.training.privacy, **privacy_changes)
+    training = replace(manifest.training, privacy=privacy, **training_changes)
+    simulation.sign_manifest(replace(manifest, serial=manifest.serial + 1, training=training))
+    simulation.install_newest_manifest(0)
+    simulation.wait_for_saves(2 * SITE_COUNT)
+    expected = {"the training settings changed"} if is_dropped else set()
+    assert set(list_causes(events, "early_visit_dropped")) == expected
+    assert not list_causes(events, "diff_rejected")
