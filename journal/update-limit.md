@@ -42,8 +42,8 @@ An acceptor checks while its disk writes the weights, but on the event loop. For
 
 A refusal only withholds a vote. The holder keeps sending heartbeats, so a refusal also counts as suspicion, and a quorum of refusals regenerates the token.
 If a minority has accepted the update, the candidate waits half its timeout for a quorum of promises without it. Failing that, the update may be committed, so it is adopted and gets its votes.
-An acceptor also votes unchecked if it has no earlier weights in memory, or already has a newer manifest. Requiring them would turn every restart of an acceptor into a
-second transfer. In these cases the author's two checks must have failed as well.
+An acceptor also votes unchecked if it has no earlier weights in memory. Requiring them would turn every restart of an acceptor into a
+second transfer. In that case the author's two checks must have failed as well.
 
 The author leaves the route after two refusals, because one could come from a faulty acceptor.
 

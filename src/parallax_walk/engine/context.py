@@ -5,6 +5,7 @@ from collections.abc import Callable
 from random import Random
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.model import TrainingSettings
 from parallax_walk.engine.disk_queue import DiskQueue
 from parallax_walk.engine.events import Event
 from parallax_walk.engine.host import Host
@@ -19,6 +20,8 @@ from parallax_walk.protocol.environment import BackupDesign
 from parallax_walk.protocol.records import Certificate, Holder, MemberList, Record, Voter
 from parallax_walk.protocol.verification import verify_certificate
 from parallax_walk.walk.tour import TourOrders
+
+RECENT_MANIFEST_COUNT = 16
 
 
 class Context:
@@ -35,6 +38,8 @@ class Context:
         self.backup_design = backup_design
         self.host = host
         self.site = site
+        # The settings and the number of weights under the newest manifests, by serial.
+        self.recent_training: dict[int, tuple[TrainingSettings, int]] = {}
         self.set_manifest(manifest)
         self.request_poll = request_poll
         self.get_time = host.clock.get_time
@@ -68,6 +73,8 @@ class Context:
 
     def set_manifest(self, manifest: Manifest) -> None:
         self.manifest, self.manifest_identifier = manifest, manifest.identifier
+        self.recent_training[manifest.serial] = manifest.training, manifest.model.parameter_count
+        self.recent_training = dict([*self.recent_training.items()][-RECENT_MANIFEST_COUNT:])
         # The last result of `recipients.has_log`, with its chain.
         self.log_check: tuple[Chain | None, bool] = None, False
         # An estimate of the encoded size of complete weights, in bytes.

@@ -1,5 +1,6 @@
 """The messages of consensus. Tags and field order are part of the wire protocol."""
 
+import zlib
 from enum import IntEnum
 
 import msgspec
@@ -115,6 +116,12 @@ class Witnessed(Message, frozen=True, tag=62):
 
     election_id: int
     rank: Rank
+    # The votes of a quorum are too large to send. Release 0.6.0 sends no checksum.
+    checksum: int | None = None
+
+
+def create_witness_result(election_id: int, rank: Rank) -> Witnessed:
+    return Witnessed(election_id, rank, zlib.crc32(msgspec.msgpack.encode((election_id, rank))))
 
 
 class ConfirmationRequest(Message, frozen=True, tag=63):

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol.backups import may_witness, share_evidence
 from parallax_walk.protocol.chain import Chain, select_newest
 from parallax_walk.protocol.environment import Environment
@@ -24,6 +25,7 @@ from parallax_walk.protocol.messages import (
     Witnessed,
     WitnessReply,
     WitnessRequest,
+    create_witness_result,
 )
 from parallax_walk.protocol.outputs import AnswerCall, CallMembers, Ready
 from parallax_walk.protocol.quorums import count_fencing_lists, has_witness_quorum, list_memberships
@@ -116,7 +118,8 @@ def receive_reply(ready: Ready, environment: Environment, reply: WitnessReply) -
         set_witnessed(ready, committed)
     if ready.state.witness is not state.witness:
         others = environment.get_membership().reachable - {state.holder.site}
-        ready.send_now(others, Witnessed(committed.anchor.election_id, committed.anchor.rank))
+        anchor = committed.anchor
+        ready.send_now(others, create_witness_result(anchor.election_id, anchor.rank))
 
 
 def _send_confirmations(ready: Ready, call_id: int, committed: Chain) -> None:
@@ -130,6 +133,9 @@ def _send_confirmations(ready: Ready, call_id: int, committed: Chain) -> None:
 
 
 def receive_result(ready: Ready, result: Witnessed) -> None:
+    expected = create_witness_result(result.election_id, result.rank)
+    if result.checksum not in (None, expected.checksum):
+        raise InvalidMessageError("a Witnessed message does not match its checksum")
     state = ready.state
     known = (
         state.committed,

@@ -6,7 +6,7 @@ from functools import partial
 from itertools import pairwise
 
 from parallax_walk.engine.checkpoints.logged_weights import Checkpoint
-from parallax_walk.engine.checkpoints.messages import DeltaChunk, StartNotice, Timing
+from parallax_walk.engine.checkpoints.messages import DeltaChunk, Timing, create_start_notice
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.events import CheckpointSent
 from parallax_walk.engine.log.diff_log import DiffLog
@@ -160,7 +160,7 @@ class Delivery:
         if not sites:
             return
         network = self._context.network
-        notice = StartNotice(self._record, self._weights_hash, self._grid_multiple)
+        notice = create_start_notice(self._record, self._weights_hash, self._grid_multiple)
         network.send_on_tree(self._create_tree(sites), notice, [])
         if self._context.site in sites:
             network.send(self._context.site, notice)

@@ -1,10 +1,12 @@
 """The messages between a site that awaits its starting weights and the acceptor that sends them."""
 
+import zlib
 from typing import Annotated
 
 import msgspec
 
 from parallax_walk.adapter.codec import MAX_GRID_MULTIPLE
+from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol.messages import Message
 from parallax_walk.protocol.records import Record
 
@@ -54,6 +56,22 @@ class StartNotice(Message, frozen=True, tag=87):
     record: Record
     weights_hash: bytes
     grid_multiple: Annotated[int, msgspec.Meta(ge=1, le=MAX_GRID_MULTIPLE)]
+    # Nothing else ties rounded weights to `record`. Release 0.6.0 sends none.
+    checksum: int | None = None
+
+
+def create_start_notice(record: Record, weights_hash: bytes, grid_multiple: int) -> StartNotice:
+    grid_multiple = 1 if weights_hash == record.weights_hash else grid_multiple
+    checksum = zlib.crc32(record.hash + weights_hash + grid_multiple.to_bytes(8))
+    return StartNotice(record, weights_hash, grid_multiple, checksum)
+
+
+def verify_start_notice(notice: StartNotice) -> StartNotice:
+    """Return the verified content of `notice`, or raise InvalidMessageError."""
+    verified = create_start_notice(notice.record, notice.weights_hash, notice.grid_multiple)
+    if notice.checksum not in (None, verified.checksum):
+        raise InvalidMessageError("a StartNotice does not match its checksum")
+    return verified
 
 
 class PathLost(Message, frozen=True, tag=88):

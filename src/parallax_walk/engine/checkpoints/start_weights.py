@@ -23,6 +23,7 @@ from parallax_walk.engine.checkpoints.messages import (
     PathLost,
     StartNotice,
     Timing,
+    verify_start_notice,
 )
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.replica_view import ReplicaView
@@ -242,7 +243,7 @@ class StartWeights:
         return [*(self._base[:1] if self._base else ()), *stored]
 
     def _receive_notice(self, origin: int, notice: StartNotice) -> None:
-        attempt = self._attempt
+        attempt, notice = self._attempt, verify_start_notice(notice)
         if attempt is not None and attempt.source == origin and attempt.result is None:
             attempt.target, attempt.progress_at = notice, self._context.get_time()
             self._decode_deltas(attempt)

@@ -6,7 +6,7 @@ from parallax_walk.adapter.linear_hash import add_hashes, hash_deltas, refine_ha
 from parallax_walk.adapter.update import get_delta_bound, scale_deltas
 from parallax_walk.adapter.update_codec import decode_deltas, read_parameter_count
 from parallax_walk.engine.visits.early_update import get_linear_hash
-from parallax_walk.errors import CorruptDataError
+from parallax_walk.errors import ConfigurationError, CorruptDataError
 from parallax_walk.protocol.records import Record
 from parallax_walk.training.update_limit import measure_norm
 
@@ -28,7 +28,9 @@ class DiffSummary(NamedTuple):
 
 def summarize_diff(diff: bytes, max_parameter_count: int) -> DiffSummary:
     """Decode `diff`, which may be of an earlier run, or raise CorruptDataError. It is CPU-bound."""
-    parameter_count = min(read_parameter_count(diff), max_parameter_count)
+    if (parameter_count := read_parameter_count(diff)) > max_parameter_count:
+        # No verdict on the diff: this site may lack the manifest of its run.
+        raise ConfigurationError(f"no known run has the {parameter_count} weights of a staged diff")
     update = decode_deltas(diff, parameter_count)
     if update is None:
         raise CorruptDataError("a staged diff is no encoded update")

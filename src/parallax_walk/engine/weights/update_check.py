@@ -107,16 +107,16 @@ class UpdateCheck:
             base, updates = weights, []
 
     def _compute_limit(self, record: Record) -> float:
-        """A site does not know the settings of an earlier manifest."""
-        manifest, visit = self._context.manifest, record.visit
-        if visit is None or record.manifest_serial != manifest.serial:
+        """If this process has missed the manifest of `record`, the current one stands in."""
+        known, visit = self._context.recent_training, record.visit
+        if visit is None:
             return math.inf
+        settings, count = known.get(record.manifest_serial) or known[self._context.manifest.serial]
         step, age = record.update_count - 1, 0
         if ancestor := visit.ancestor:
             age = ancestor.max_age
             step = record.update_count - (record.step - ancestor.step) + age
-        count = manifest.model.parameter_count
-        return compute_norm_limit(manifest.training, count, step, visit.step_count, age)
+        return compute_norm_limit(settings, count, step, visit.step_count, age)
 
     def _refuse_updates(self, updates: list[Record], ratio: float) -> None:
         context, first = self._context, updates[0]
@@ -124,7 +124,8 @@ class UpdateCheck:
         authors = ", ".join(context.get_site_id(record.author) for record in updates)
         cause = f"slot {first.slot} from {authors}: {describe_excess(ratio)}"
         context.log_event(events.DiffRejected(cause=cause))
-        if len(updates) == 1:
+        # Under another manifest's limit, the author may be healthy.
+        if len(updates) == 1 and first.manifest_serial in context.recent_training:
             context.network.send(first.author, UpdateRefusal(first.hash, ratio))
 
     def _receive_refusal(self, origin: int, message: UpdateRefusal) -> None:
