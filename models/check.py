@@ -48,8 +48,9 @@ class DiffLogSize(NamedTuple):
 class DiffBackupsSize(NamedTuple):
     site_count: int = 2
     record_count: int = 2
-    file_count: int = 3
     loss_count: int = 1
+    replacement_count: int = 0
+    requires_snapshots: int = 0
 
 
 class VersionsSize(NamedTuple):
