@@ -14,8 +14,8 @@ from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 from parallax_walk.protocol.inventory import create_excluded_label
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import parse_blob_name
-from tests.engine.test_diff_backups import list_diff_files
-from tests.engine.test_diff_log import Traffic, create_simulation, list_keepers
+from tests.engine.test_diff_backups import create_simulation, list_diff_files
+from tests.engine.test_diff_log import Traffic, list_keepers
 
 # That of docs/protocol.md, for links on which a download takes no time.
 REPAIR_TIME_S = 20

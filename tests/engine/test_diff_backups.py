@@ -1,6 +1,7 @@
 """Saved updates survive the loss of every log site's disk, through the diffs at other sites."""
 
-from itertools import pairwise
+from collections import Counter
+from itertools import pairwise, takewhile
 
 import pytest
 
@@ -8,19 +9,29 @@ from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.consensus import backup_writer
 from parallax_walk.engine.consensus.backup_tracker import BackupTracker
 from parallax_walk.engine.consensus.coordinator import Coordinator, get_round_interval_s
+from parallax_walk.engine.log.diff_pool import DiffPool
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.messages import LedgerRequest, TreeRequest, WeightsRequest
-from parallax_walk.engine.visits import committee
+from parallax_walk.engine.visits import committee, record_builder
+from parallax_walk.engine.visits.committee import CommitteeFields
+from parallax_walk.protocol.environment import BackupDesign
 from parallax_walk.protocol.leases import LEASE_DURATION_S
 from parallax_walk.protocol.records import Kind
 from parallax_walk.status import PauseCause
-from parallax_walk.storage.layout import parse_blob_name
+from parallax_walk.storage.layout import find_snapshot_name, parse_blob_name
+from tests.engine import test_diff_log
 from tests.engine.test_diff_log import (
     Traffic,
-    create_simulation,
     list_keepers,
     use_rules_of_large_consortia,  # noqa: F401
 )
+
+DESIGNS = [BackupDesign.DIFFS, BackupDesign.SNAPSHOTS]
+
+
+def create_simulation(*arguments, backup_design=BackupDesign.DIFFS, **options):
+    """Rounds count diffs whenever snapshots are slow. Without snapshots they always do."""
+    return test_diff_log.create_simulation(*arguments, backup_design=backup_design, **options)
 
 
 def list_lost_steps(simulation, saved):
@@ -111,8 +122,36 @@ def test_coordinator_finds_another_site_if_author_and_receiver_store_nothing():
     assert not list_lost_steps(simulation, saved)
 
 
-def test_nothing_is_witnessed_or_saved_until_a_backup_is_confirmed():
-    simulation = create_simulation(17)
+@pytest.mark.parametrize("design", DESIGNS)
+@pytest.mark.parametrize("loss", ["of_diffs", "all_but_the_third", "first_of_each_step"])
+def test_receivers_save_despite_lost_receipts(design, loss):
+    simulation = create_simulation(backup_design=design)
+    traffic, step = Traffic(simulation), simulation.checker.chosen[-1].step + 20
+    site, counts = simulation.list_others(list_keepers(simulation))[-1], Counter()
+
+    def is_lost(sender, neighbor, message):
+        coordinator = simulation.hosts[sender].engine._coordinator.find_coordinator()
+        if not isinstance(message, BackupStored) or neighbor != coordinator:
+            return False
+        counts.update([message.step, "all"])
+        return {
+            "of_diffs": message.base_hash is not None,
+            "all_but_the_third": counts["all"] % 3,
+            "first_of_each_step": counts[message.step] == 1,
+        }[loss]
+
+    def has_saved():
+        saved = simulation.checker.saved.values()
+        return any(x.step > step and x.next_holder.site == site for x in saved)
+
+    traffic.is_lost = is_lost
+    assert simulation.loop.run_until(has_saved, 10)
+    assert counts["all"] > 20
+
+
+@pytest.mark.parametrize("design", DESIGNS)
+def test_nothing_is_witnessed_or_saved_until_a_backup_is_confirmed(design):
+    simulation = create_simulation(17, backup_design=design)
     traffic, checker = Traffic(simulation), simulation.checker
     traffic.is_lost = lambda site, neighbor, message: isinstance(message, BackupStored)
     simulation.loop.run_for(2)
@@ -173,16 +212,42 @@ def test_records_that_the_coordinator_has_missed_need_no_complete_weights(monkey
     assert is_moving or not traffic.list_messages(WeightsRequest)
 
 
-def has_learner_with_a_sole_backup(simulation):
-    first_slot = next(item.slot for item in simulation.checker.chosen if item.learner is not None)
-    learner, records = simulation.checker.chosen[-1].learner, simulation.checker.chosen[:first_slot]
-    sites = [{x.author, x.next_holder.site} for x in records if x.kind is Kind.UPDATE]
-    return any(learner in item and item <= set(list_keepers(simulation)) for item in sites)
+def list_sole_backups_of_learner(simulation):
+    """Return the earlier updates that had no author or receiver outside the log but the learner."""
+    chosen, keepers = simulation.checker.chosen, set(list_keepers(simulation))
+    learner = chosen[-1].learner
+    updates = (x for x in takewhile(lambda x: x.learner is None, chosen) if x.kind is Kind.UPDATE)
+    return [x for x in updates if {learner} <= {x.author, x.next_holder.site} <= keepers]
+
+
+def list_outside_disks(simulation):
+    sites = simulation.list_others(list_keepers(simulation))
+    return {site: simulation.machines[site].disk for site in sites}
 
 
 def test_backups_of_a_site_that_becomes_the_learner_are_replaced():
     simulations = (create_simulation(24, 8, link_offsets=(1, 3), seed=seed) for seed in range(30))
-    simulation = next(filter(has_learner_with_a_sole_backup, simulations))
+    simulation = next(filter(list_sole_backups_of_learner, simulations))
+    disks = list_outside_disks(simulation).values()
+    for record in list_sole_backups_of_learner(simulation):
+        assert any(disk in disks for disk, _ in list_diff_files(simulation, record))
+    saved = wipe_log_sites(simulation)
+    simulation.expect_resumption()
+    assert not list_lost_steps(simulation, saved)
+
+
+def test_snapshot_replaces_the_backups_of_a_new_learner_if_the_log_lacks_them(monkeypatch):
+    simulation = create_simulation(24, depth=8, link_offsets=(1, 3))
+    checker, keepers = simulation.checker, set(list_keepers(simulation))
+    pairs = ({x.author, x.next_holder.site} - keepers for x in checker.saved.values())
+    (learner,), first_slot = next(x for x in pairs if len(x) == 1), len(checker.chosen)
+    monkeypatch.setattr(DiffPool, "can_serve_diff", lambda pool, record: False)
+    monkeypatch.setattr(record_builder, "plan_committee", lambda *_: CommitteeFields(None, learner))
+    assert simulation.loop.run_until(lambda: checker.history.witnessed.learner == learner, 5)
+    later = [item for item in checker.chosen[first_slot:] if item.learner == learner]
+    disks = list_outside_disks(simulation).values()
+    assert any(find_snapshot_name(disk.blobs, x.weights_hash) for disk in disks for x in later)
+    monkeypatch.undo()
     saved = wipe_log_sites(simulation)
     simulation.expect_resumption()
     assert not list_lost_steps(simulation, saved)
@@ -203,8 +268,24 @@ def test_ledger_rows_of_saves_among_log_sites_survive_their_disks():
     assert {x.slot for x in records if {x.author, x.next_holder.site} <= keepers} <= slots
 
 
-def test_saves_need_no_download_of_weights_after_a_rotation(monkeypatch):
-    simulation = create_simulation(24, depth=12)
+def lose_log_without_backup_requests(simulation, traffic):
+    """`traffic` drops every WeightsBackupRequest.
+
+    A replacement's coordinator has no receipts, so without snapshots its first round needs one
+    request. That gets through only once the replacement has kept every save.
+    """
+    saved, checker = wipe_log_sites(simulation), simulation.checker
+    assert simulation.loop.run_until(lambda: any(x.is_replacement for x in checker.chosen), 30)
+    assert not list_lost_steps(simulation, saved)
+    if simulation.schedule.backup_design is BackupDesign.DIFFS:
+        traffic.is_lost = lambda site, neighbor, message: False
+    simulation.expect_resumption()
+    assert not list_lost_steps(simulation, saved)
+
+
+@pytest.mark.parametrize("design", DESIGNS)
+def test_saves_need_no_download_of_weights_after_a_rotation(monkeypatch, design):
+    simulation = create_simulation(24, depth=12, backup_design=design)
     traffic, learner = Traffic(simulation), simulation.checker.chosen[-1].learner
     traffic.is_lost = lambda site, neighbor, message: isinstance(message, WeightsBackupRequest)
     acceptors, request_count = (
@@ -222,20 +303,18 @@ def test_saves_need_no_download_of_weights_after_a_rotation(monkeypatch):
         lambda: simulation.checker.history.witnessed.slot >= record.slot, 1
     )
     assert simulation.event_counts["backup_requested"] == request_count
-    traffic.is_lost = lambda site, neighbor, message: False
     monkeypatch.undo()
-    saved = wipe_log_sites(simulation)
-    simulation.expect_resumption()
-    assert not list_lost_steps(simulation, saved)
+    lose_log_without_backup_requests(simulation, traffic)
 
 
-def test_rotation_that_moves_the_coordinator_delays_no_save(monkeypatch):
+@pytest.mark.parametrize("design", DESIGNS)
+def test_rotation_that_moves_the_coordinator_delays_no_save(monkeypatch, design):
     monkeypatch.setattr(
         Coordinator,
         "find_coordinator",
         lambda self: self._replica.anchor.child_acceptors[0].site,
     )
-    simulation = create_simulation(32, depth=5, link_offsets=(1, 5))
+    simulation = create_simulation(32, depth=5, link_offsets=(1, 5), backup_design=design)
     traffic, learner = Traffic(simulation), simulation.checker.chosen[-1].learner
     traffic.is_lost = lambda site, neighbor, message: isinstance(message, WeightsBackupRequest)
     coordinator, times = simulation.list_acceptors()[0], [simulation.loop.now]
@@ -248,7 +327,4 @@ def test_rotation_that_moves_the_coordinator_delays_no_save(monkeypatch):
     assert min(message.request.keeper_count for message in traffic.list_messages(TreeRequest))
     interval_s = get_round_interval_s(simulation.hosts[0].engine.context)
     assert max(b - a for a, b in pairwise([*times, simulation.loop.now])) < 1.25 * interval_s
-    traffic.is_lost = lambda site, neighbor, message: False
-    saved = wipe_log_sites(simulation)
-    simulation.expect_resumption()
-    assert not list_lost_steps(simulation, saved)
+    lose_log_without_backup_requests(simulation, traffic)

@@ -10,6 +10,7 @@ from parallax_walk.engine.messages import Propose, WeightsRequest, decode_messag
 from parallax_walk.engine.visits import committee
 from parallax_walk.overlay.router import Envelope
 from parallax_walk.protocol import backups, saves
+from parallax_walk.protocol.environment import BackupDesign
 from parallax_walk.protocol.messages import Commit
 from parallax_walk.testbed.simulator import copies
 from parallax_walk.testbed.simulator.copies import has_synced_weights
@@ -104,7 +105,8 @@ def silence_keepers(simulation, count):
 
 
 def test_receiver_stores_the_weights_itself_if_only_four_acceptors_have_them():
-    simulation = create_simulation()
+    # A round's snapshot would be the fifth copy.
+    simulation = create_simulation(backup_design=BackupDesign.DIFFS)
     traffic, others = (
         silence_keepers(simulation, 3),
         simulation.list_others(simulation.list_acceptors()),
@@ -121,7 +123,7 @@ def test_receiver_stores_the_weights_itself_if_only_four_acceptors_have_them():
 
 
 def test_checker_finds_a_save_on_four_disks(monkeypatch):
-    simulation = create_simulation()
+    simulation = create_simulation(backup_design=BackupDesign.DIFFS)
     silence_keepers(simulation, 3)
     monkeypatch.setattr(saves, "WEIGHT_COPY_COUNT", 4)
     with pytest.raises(ViolationError, match="4 disks can rebuild"):

@@ -140,8 +140,8 @@ class FuzzedNetwork:
         committed = simulation.hosts[site].engine.replica.committed
         network.send(peer, WeightsBackupRequest(committed))
         network.send(peer, SnapshotRequest(committed, (site,)))
-        network.send(peer, SnapshotNotice(committed, 1))
-        network.send(peer, SnapshotChunk(committed.anchor.weights_hash, 0, memoryview(b"damaged")))
+        network.send(peer, SnapshotNotice(committed))
+        network.send(peer, SnapshotChunk(committed.anchor.weights_hash, 0, 1, memoryview(b"bad")))
         network.send(peer, BackupCheckRequest(0))
         simulation.loop.run_for(1)
 

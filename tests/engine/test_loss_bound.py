@@ -3,8 +3,6 @@
 journal/diff-backups.md has the argument.
 """
 
-from collections import defaultdict
-
 import pytest
 
 from parallax_walk.engine.consensus.backup_tracker import BackupTracker
@@ -14,10 +12,12 @@ from parallax_walk.engine.visits import committee, early_turn, record_builder
 from parallax_walk.engine.visits.committee import CommitteeFields
 from parallax_walk.engine.visits.outcome import Outcome
 from parallax_walk.protocol import backups
+from parallax_walk.protocol.environment import BackupDesign
 from parallax_walk.protocol.messages import Commit
 from parallax_walk.protocol.records import Kind
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import parse_blob_name
+from parallax_walk.testbed.simulator import fatal_sets
 from parallax_walk.testbed.simulator.copies import list_synced_weights
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from tests.engine.test_diff_backups import list_lost_steps
@@ -28,22 +28,8 @@ MIN_DISK_COUNT, SNAPSHOT_INTERVAL = 9, 128
 
 
 def list_fatal_sets(simulation, step):
-    """Return, for each update up to `step`, the sites with its diff or with later weights.
-
-    The weights of `step` can be rebuilt exactly if one disk of each set survives.
-    """
     steps = {record.weights_hash: record.step for record in simulation.checker.chosen}
-    newest_steps, diff_sites = {}, defaultdict(set)
-    for machine in simulation.machines:
-        hashes = list_synced_weights(machine.disk)
-        newest_steps[machine.site] = max((steps.get(item, 0) for item in hashes), default=0)
-        for name in machine.disk.blobs.keys() - machine.disk.unsynced_blob_names:
-            if parsed := parse_blob_name(name):
-                diff_sites[steps.get(parsed[0])].add(machine.site)
-    return {
-        item: diff_sites[item] | {site for site, newest in newest_steps.items() if newest >= item}
-        for item in range(1, step + 1)
-    }
+    return fatal_sets.list_fatal_sets(simulation.machines, steps, step)
 
 
 def count_fatal_disks(simulation, step):
@@ -62,7 +48,13 @@ def restart_without(simulation, sites):
 
 @pytest.mark.parametrize(("site_count", "depth"), [(17, 6), (24, 2), (40, 24)])
 def test_nine_disks_hold_a_save_while_the_log_has_a_learner(site_count, depth):
-    assert count_least_disks(create_simulation(site_count, depth), 40) == MIN_DISK_COUNT
+    simulation = create_simulation(site_count, depth, backup_design=BackupDesign.DIFFS)
+    assert count_least_disks(simulation, 40) == MIN_DISK_COUNT
+
+
+@pytest.mark.parametrize(("site_count", "depth"), [(17, 6), (24, 2)])
+def test_snapshots_put_a_save_on_no_fewer_disks(site_count, depth):
+    assert count_least_disks(create_simulation(site_count, depth), 40) >= MIN_DISK_COUNT
 
 
 @pytest.mark.parametrize(("site_count", "depth"), [(17, 6), (24, 2)])
@@ -73,7 +65,6 @@ def test_eight_disks_hold_a_save_across_rotations(monkeypatch, site_count, depth
     assert sum(record.closes_term for record in simulation.checker.chosen[-60:]) > 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a diff gains no copy over time")
 def test_save_gains_disks_with_the_later_saves():
     simulation = create_simulation(24, depth=12)
     step = get_saved_step(simulation)
@@ -128,11 +119,11 @@ def test_only_site_with_a_disk_announces_the_loss_of_its_saves():
 
 
 def test_lost_diff_costs_no_update_before_the_last_snapshot():
-    simulation = create_simulation(40, depth=24)
+    simulation = create_simulation(40, depth=24, backup_design=BackupDesign.DIFFS)
     simulation.wait_for_saves(2 * SNAPSHOT_INTERVAL + 40 - get_saved_step(simulation))
     simulation.cut_power(simulation.sites)
-    fatal_sets = list_fatal_sets(simulation, get_saved_step(simulation))
-    assert min(len(fatal_sets[step]) for step in range(1, SNAPSHOT_INTERVAL)) > MIN_DISK_COUNT
+    sets = list_fatal_sets(simulation, get_saved_step(simulation))
+    assert min(len(sets[step]) for step in range(1, SNAPSHOT_INTERVAL)) > MIN_DISK_COUNT
     for machine in simulation.machines:
         for name in [x for x in machine.disk.blobs if (parse_blob_name(x) or [0, 0])[1]]:
             del machine.disk.blobs[name]
@@ -235,4 +226,4 @@ def test_checker_catches_a_save_after_an_update_without_a_backup(monkeypatch):
     monkeypatch.setattr(backups, "_list_evidence", lambda *_: iter([evidence]))
     monkeypatch.setattr(BackupTracker, "request_backups", lambda *_: None)
     with pytest.raises(ViolationError, match="has no backup outside the log"):
-        create_simulation(17).wait_for_saves(60)
+        create_simulation(17, backup_design=BackupDesign.DIFFS).wait_for_saves(60)

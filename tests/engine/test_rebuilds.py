@@ -7,8 +7,8 @@ from parallax_walk.engine.consensus import rebuilder
 from parallax_walk.engine.log.messages import StoredDiffChunk, StoredDiffRequest
 from parallax_walk.errors import ParallaxError
 from parallax_walk.status import PauseCause
-from tests.engine.test_diff_backups import list_diff_files, list_lost_steps
-from tests.engine.test_diff_log import Traffic, create_simulation, list_keepers
+from tests.engine.test_diff_backups import create_simulation, list_diff_files, list_lost_steps
+from tests.engine.test_diff_log import Traffic, list_keepers
 
 
 @pytest.fixture

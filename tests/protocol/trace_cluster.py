@@ -8,6 +8,7 @@ from parallax_walk.protocol import inputs, replacement
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, create_root_chain
 from parallax_walk.protocol.election import select_elected_chain
+from parallax_walk.protocol.environment import BackupDesign
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.leases import LEASE_DURATION_S, Lease
@@ -327,6 +328,9 @@ class Cluster:
         holder = Holder(sender, int(boot_id or self.sites[sender].process.boot_id))
         backup = Backup(None if complete else parent.weights_hash, frozenset([holder]))
         site.apply_input(inputs.RecordBackup(record.step, record.weights_hash, backup))
+
+    def run_site_use_backup_design(self, site, name):
+        site.backup_design = BackupDesign(name)
 
     def run_site_revoke_backups(self, site, destinations):
         site.send(parse_sites(destinations), BackupsRevoked(site.process.boot_id))

@@ -142,12 +142,26 @@ def test_loss_of_backups_and_then_of_the_log_loses_no_save(seed):
     assert (result.violation, result.fault_counts["log_loss"]) == (None, 1)
 
 
-@expect_failure("above 16 members a receiver has only its own diffs")
+def recover_with_one_disk(simulation, record):
+    """Return whether the disk of the receiver of `record` has kept its save."""
+    simulation.wipe_sites(simulation.list_others([record.next_holder.site]))
+    simulation.start_sites(simulation.sites)
+    assert simulation.run_recover().may_have_lost_saved_updates
+    return simulation.checker.history.newest.has_retained(record)
+
+
 def test_recovery_keeps_the_saves_of_the_only_site_with_a_disk():
     simulation = create_simulation()
     saved = simulation.checker.saved.values()
     record = [x for x in saved if x.next_holder.site in list_backup_sites(simulation)][-1]
-    simulation.wipe_sites(simulation.list_others([record.next_holder.site]))
-    simulation.start_sites(simulation.sites)
-    assert simulation.run_recover().may_have_lost_saved_updates
-    check_known_bug(simulation.checker.history.newest.has_retained(record))
+    assert recover_with_one_disk(simulation, record)
+
+
+@expect_failure("above 16 members only one receiver of each round gets the weights")
+def test_recovery_keeps_the_saves_of_every_receiver_of_a_round():
+    simulation = create_simulation()
+    simulation.get_visit_s = lambda site: 0.2
+    simulation.wait_for_saves(15)
+    saved = sorted(simulation.checker.saved.values(), key=lambda record: record.step)
+    record = [x for x in saved[:-1] if x.next_holder.site in list_backup_sites(simulation)][-1]
+    check_known_bug(recover_with_one_disk(simulation, record))

@@ -22,7 +22,7 @@ class BackupDesign(StrEnum):
     REQUIRED_SNAPSHOTS = "required_snapshots"
 
 
-DEFAULT_BACKUP_DESIGN = BackupDesign.DIFFS
+DEFAULT_BACKUP_DESIGN = BackupDesign.SNAPSHOTS
 
 
 class Process(NamedTuple):

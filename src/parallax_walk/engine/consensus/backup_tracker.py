@@ -30,6 +30,7 @@ from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.protocol.backups import find_evidence, needs_backups, trace_backups
 from parallax_walk.protocol.inputs import RecordBackup
 from parallax_walk.protocol.learning import get_row
+from parallax_walk.protocol.messages import BackupsRevoked
 from parallax_walk.protocol.records import Holder, LedgerRow, Record
 from parallax_walk.protocol.saves import get_diff_hash
 from parallax_walk.protocol.state import Backup
@@ -93,6 +94,7 @@ class BackupTracker:
         self.on_receipt: Callable[[], None] = lambda: None
         replica.add_commit_listener(self._record_commits)
         context.network.subscribe(BackupStored, self._receive_receipt)
+        context.network.subscribe(BackupsRevoked, self._receive_revocation)
 
     @property
     def has_unforwarded_receipts(self) -> bool:
@@ -254,6 +256,10 @@ class BackupTracker:
             while len(known) > MAX_LAG_COUNT:
                 del known[next(iter(known))]
         self._searched_at = -math.inf
+
+    def _receive_revocation(self, origin: int, message: BackupsRevoked) -> None:
+        """The backups that count instead may not have been read for a long time."""
+        self._checked_at = -math.inf
 
     def _receive_receipt(self, origin: int, receipt: BackupStored) -> None:
         site = origin if receipt.site is None else receipt.site

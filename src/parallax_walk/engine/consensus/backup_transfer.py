@@ -127,8 +127,11 @@ class SnapshotSender:
         self._sent_indices[site] = self._sent_count
         tree = network.plan_multicast({site: COPY_PRIORITY}, len(blob))
         pieces = network.split_blob(tree, blob, is_urgent=False)
-        chunks = [SnapshotChunk(record.weights_hash, i, piece) for i, piece in enumerate(pieces)]
-        network.send_on_tree(tree, SnapshotNotice(committed, len(chunks)), chunks)
+        chunks = [
+            SnapshotChunk(record.weights_hash, index, len(pieces), piece)
+            for index, piece in enumerate(pieces)
+        ]
+        network.send_on_tree(tree, SnapshotNotice(committed), chunks)
 
     def _choose_site(self, record: Record) -> int | None:
         """Return a well-linked site: the receiver of `record`, or else the least recently used.
@@ -151,8 +154,10 @@ class SnapshotSender:
 
 @dataclass(slots=True)
 class _Incoming:
-    record: Record
-    updated_at: float
+    weights_hash: bytes
+    updated_at: float = 0.0
+    # None until the notice has come, which a chunk can overtake.
+    record: Record | None = None
     assembly: Assembly = field(default_factory=Assembly)
 
 
@@ -173,19 +178,27 @@ class SnapshotReceiver:
 
     def _receive_notice(self, origin: int, notice: SnapshotNotice) -> None:
         if self._replica.learn_chain(notice.committed):
-            record, now = notice.committed.anchor, self._context.get_time()
-            self._incoming = _Incoming(record, now, Assembly(notice.chunk_count))
+            record = notice.committed.anchor
+            (incoming := self._open_transfer(record.weights_hash)).record = record
+            self._verify_if_complete(incoming)
 
     def _receive_chunk(self, origin: int, chunk: SnapshotChunk) -> None:
-        incoming = self._incoming
-        if incoming is None or incoming.record.weights_hash != chunk.weights_hash:
-            return
-        incoming.updated_at = self._context.get_time()
+        incoming = self._open_transfer(chunk.weights_hash)
+        incoming.assembly.count = chunk.count
         incoming.assembly.add_chunk(chunk.index, chunk.data)
-        if incoming.assembly.is_complete:
+        self._verify_if_complete(incoming)
+
+    def _open_transfer(self, weights_hash: bytes) -> _Incoming:
+        if self._incoming is None or self._incoming.weights_hash != weights_hash:
+            self._incoming = _Incoming(weights_hash)
+        self._incoming.updated_at = self._context.get_time()
+        return self._incoming
+
+    def _verify_if_complete(self, incoming: _Incoming) -> None:
+        if incoming.record is not None and incoming.assembly.is_complete:
             self._incoming, pieces = None, incoming.assembly.prefix
             self._context.host.run_compute(
-                lambda: create_snapshot(b"".join(pieces), None, chunk.weights_hash),
+                lambda: create_snapshot(b"".join(pieces), None, incoming.weights_hash),
                 partial(self._store_snapshot, incoming.record),
             )
 

@@ -37,6 +37,8 @@ MAX_UNCONFIRMED_COUNT, RECEIPT_LIFETIME_S = 32, 60.0
 # Unless the coordinator requests snapshots, the receiver of every such update after a version
 # stores complete weights. A lost diff then costs at most this many updates.
 SNAPSHOT_INTERVAL = 128
+# A receipt of complete weights is repeated this often, until their step is witnessed.
+REPEAT_COUNT, REPEAT_INTERVAL_S = 4, 0.3
 # After a failed read, a site revokes its receipts this often, since a message can be lost.
 REVOCATION_COUNT, REVOCATION_INTERVAL_S = 3, 2.0
 
@@ -287,6 +289,21 @@ class BackupWriter:
         for site in dict.fromkeys((self._coordinator.find_coordinator(), requester)):
             if site is not None:
                 self._context.network.send(site, message)
+        if base_hash is None:
+            self._schedule_repeat(message, REPEAT_COUNT)
+
+    def _schedule_repeat(self, receipt: BackupStored, count: int) -> None:
+        """A lost receipt of complete weights would cost a timeout and another download."""
+
+        def repeat_receipt() -> None:
+            site = self._coordinator.find_coordinator()
+            is_awaited = receipt.step > self._replica.state.witnessed.step
+            if is_awaited and site is not None and self._weights.is_stored(receipt.weights_hash):
+                self._context.network.send(site, receipt)
+                self._schedule_repeat(receipt, count - 1)
+
+        if count and receipt.step > self._replica.state.witnessed.step:
+            self._context.host.clock.call_later(REPEAT_INTERVAL_S, repeat_receipt)
 
     def _receive_diff_request(self, origin: int, request: DiffBackupRequest) -> None:
         parent, record = request.parent, request.record

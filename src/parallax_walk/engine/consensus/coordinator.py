@@ -114,8 +114,20 @@ class Coordinator:
             self._request_confirmation(coordinator)
         if self._preparation is None and self._is_round_due(is_coordinator):
             self._prepare_round(replica.committed)
+        if self._preparation is not None:
+            self._continue_preparation(self._preparation, is_coordinator)
+
+    def _continue_preparation(self, preparation: _Preparation, is_coordinator: bool) -> None:
+        record, snapshots = preparation.committed.anchor, self._backups.snapshots
+        # A replacement or a recovery has ended its configuration.
+        if record.rank[:2] != self._replica.anchor.rank[:2]:
+            self._preparation = None
+            return
+        if is_coordinator:
+            snapshots.request_snapshot(preparation.committed)
         self._start_round()
-        if self._preparation and self._context.get_time() >= self._preparation.deadline:
+        is_overdue = self._preparation and self._context.get_time() >= preparation.deadline
+        if is_overdue and not snapshots.is_awaited(record):
             self._bypass_preparation(is_coordinator)
 
     def _request_confirmation(self, coordinator: int) -> None:
@@ -152,6 +164,8 @@ class Coordinator:
         if state.rounds:
             retry_s = timeouts.ROUND_RETRY_INTERVAL_S * 2 ** (len(state.rounds) - 1)
             interval_s = max(interval_s, min(retry_s, timeouts.MAX_ROUND_RETRY_INTERVAL_S))
+        if has_news:
+            interval_s -= self._backups.snapshots.get_lead_s()
         due_at, now = self._round_started_at + interval_s, context.get_time()
         if now < due_at != self._wakeup_at:
             self._wakeup_at = due_at
@@ -185,7 +199,7 @@ class Coordinator:
         self._preparation = _Preparation(committed, deadline, frozenset(sites))
 
     def _start_round(self) -> None:
-        """Keepers are awaited until the deadline, and backups for as long as it takes."""
+        """Keepers and a snapshot are awaited briefly, and backups for as long as it takes."""
         context, replica, preparation = self._context, self._replica, self._preparation
         if preparation is None:
             return
@@ -193,6 +207,7 @@ class Coordinator:
         possible_count = len(preparation.asked_sites & context.topology.get_view().durable)
         has_copies = keeper_count >= min(WEIGHT_COPY_COUNT, possible_count)
         is_due = has_copies or context.get_time() >= preparation.deadline
+        is_due = is_due and not self._backups.snapshots.is_awaited(committed.anchor)
         if is_due and may_witness(replica.state, replica.environment, committed.anchor):
             self._preparation = None
             self._alternatives.clear()

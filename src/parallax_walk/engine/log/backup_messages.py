@@ -13,15 +13,15 @@ class SnapshotRequest(Message, frozen=True, tag=112):
 
 
 class SnapshotNotice(Message, frozen=True, tag=113):
-    """The weights of `committed` follow in `chunk_count` chunks. Their recipient stores them."""
+    """The weights of `committed` are on their way in chunks, and their recipient stores them."""
 
     committed: Chain
-    chunk_count: int
 
 
 class SnapshotChunk(Message, frozen=True, tag=114):
     weights_hash: bytes
     index: int
+    count: int
     data: memoryview
 
 
