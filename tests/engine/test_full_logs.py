@@ -1,9 +1,11 @@
 """In a small consortium every member keeps the log, so a receiver's disk alone has its saves."""
 
+import math
+
 import pytest
 
 from parallax_walk.engine.log.messages import StagedChunk
-from parallax_walk.engine.messages import WeightsRequest
+from parallax_walk.engine.messages import Propose, WeightsRequest
 from parallax_walk.testbed.simulator.copies import has_synced_weights
 from tests.engine.test_diff_backups import list_lost_steps
 from tests.engine.test_diff_log import Traffic, create_simulation, list_keepers
@@ -41,3 +43,21 @@ def test_member_that_cannot_keep_up_stops_getting_diffs_and_delays_nobody():
     log = simulation.hosts[site].engine.diff_log
     assert simulation.loop.run_until(lambda: not log.is_following, 8)
     simulation.wait_for_saves(20, timeout_s=3)
+
+
+def test_spare_site_that_has_stored_its_received_diffs_stays_on_the_route():
+    simulation = create_simulation()
+    site = simulation.list_others(list_keepers(simulation))[0]
+    engine = simulation.hosts[site].engine
+
+    def has_stored_diffs():
+        saves = engine.replica.state.pending_saves.values()
+        return len(saves) > 1 and all(engine.diff_log.is_logged(x.entry.record) for x in saves)
+
+    # A quiet receiver acknowledges no save, and without a token it gets no further one.
+    engine._receiver._quiet_until = math.inf
+    assert simulation.loop.run_until(has_stored_diffs, 10)
+    Traffic(simulation).is_lost = lambda site, neighbor, message: isinstance(message, Propose)
+    engine.diff_log._is_spare = lambda chain: True
+    assert not simulation.loop.run_until(lambda: engine._receiver.is_behind, 2)
+    assert has_stored_diffs() and not engine.diff_log.is_following

@@ -94,7 +94,10 @@ class ReceiverRole:
         weights, witnessed, now = self._weights, self._replica.witnessed, self._context.get_time()
         # In a small consortium, a site that gets no diffs needs complete weights for every save.
         is_spare = has_full_log(self._context) and not self._log.is_following
-        missing_count = sum(is_spare or self._log.lacks_diff(save.entry.record) for save in saves)
+        log, records = self._log, (save.entry.record for save in saves)
+        missing_count = sum(
+            not log.is_logged(x) if is_spare else log.lacks_diff(x) for x in records
+        )
         self._backlog_since = min(self._backlog_since, now) if missing_count else math.inf
         backlog_s = now - self._backlog_since
         if backlog_s > BACKLOG_TIMEOUT_S and (missing_count > 1 or self.is_behind):
