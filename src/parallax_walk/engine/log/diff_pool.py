@@ -9,6 +9,7 @@ from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_summary import DiffSummary, summarize_diff
 from parallax_walk.engine.log.messages import DiffMissing, DiffReceipt, DiffRequest, StagedChunk
+from parallax_walk.engine.routing.network import BOTTLENECK_QUEUE_LENGTH
 from parallax_walk.engine.weights.assembly import Assembly
 from parallax_walk.engine.weights.bulk_tree import plan_bulk_paths
 from parallax_walk.engine.weights.files import WeightFiles
@@ -245,10 +246,15 @@ class DiffPool:
             return now >= fetch.started_at
         incoming = self._incoming.get((record.author, diff_hash))
         progress_at = max(fetch.started_at, incoming.updated_at if incoming else fetch.started_at)
+        network, queued_s = context.network, 0.0
+        transfer_s = record.diff_size / network.slowest_bytes_per_s
+        if record.author in reachable and network.depends_on_backup_link():
+            # Every site behind that link would otherwise add a copy of its own to the queue.
+            path_s = network.get_cost_s(record.author, record.diff_size)
+            transfer_s, queued_s = max(transfer_s, path_s), BOTTLENECK_QUEUE_LENGTH * path_s
         # The author's copy may be queued behind other diffs.
-        overtaken_at = progress_at + self._timeout_factor * OVERTAKEN_TIMEOUT_S
+        overtaken_at = progress_at + self._timeout_factor * OVERTAKEN_TIMEOUT_S + queued_s
         idle_s = now - max(progress_at, min(self._chunk_time, overtaken_at))
-        transfer_s = record.diff_size / context.network.slowest_bytes_per_s
         timeout_s = self._timeout_factor * (QUIET_TIMEOUT_S + 2 * transfer_s)
         return idle_s > (timeout_s if record.author in reachable else QUIET_TIMEOUT_S)
 

@@ -22,6 +22,18 @@ class DiffReceipt(Message, frozen=True, tag=71):
     is_current: bool
 
 
+class RelayProbe(Message, frozen=True, tag=124):
+    """Follows the chunks of a staged diff to a neighbor. Release 0.6.0 does not answer it."""
+
+    diff_hash: bytes
+
+
+class RelayReceipt(Message, frozen=True, tag=125):
+    """The chunks before the `RelayProbe` have crossed the link from their author."""
+
+    diff_hash: bytes
+
+
 class DiffRequest(Message, frozen=True, tag=72):
     """`weights_hash` is that of the diff's record, and names its file."""
 
@@ -86,6 +98,8 @@ class StoredDiffChunk(Message, frozen=True, tag=79):
 LogMessage = (
     StagedChunk
     | DiffReceipt
+    | RelayProbe
+    | RelayReceipt
     | DiffRequest
     | DiffMissing
     | GapRequest

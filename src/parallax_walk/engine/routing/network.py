@@ -214,6 +214,9 @@ class Network:
         transfer_s = max(size / self.slowest_bytes_per_s, path_s if path_s < math.inf else 0.0)
         return transfer_s + self._estimate_queue_delay_s()
 
+    def depends_on_backup_link(self) -> bool:
+        return self._estimate_queue_delay_s() > 0
+
     def _estimate_queue_delay_s(self) -> float:
         """Return the wait behind other transfers while the network depends on a backup link.
 
