@@ -33,6 +33,8 @@ _COLUMN_COUNT = 8
 # longer to get it back than to hash a page. See journal/separate-machines.md.
 _BATCH_PAGE_COUNT = 96
 _SUMS_SIZE = 4 * LANE_COUNT
+# The token waits for the arithmetic on these six numbers, for which NumPy's calls cost more.
+_RESIDUES = struct.Struct(f"<{LANE_COUNT}I")
 _MARKER = b"line"
 
 
@@ -91,9 +93,8 @@ def add_hashes(first: bytes, second: bytes) -> bytes | None:
     """Return the hash of the sum, or None unless both hashes are linear and share a grid."""
     if not has_same_grid(first, second):
         return None
-    residues = np.frombuffer(first[:_SUMS_SIZE] + second[:_SUMS_SIZE], "<u4").reshape(2, -1)
-    total = residues.sum(axis=0, dtype=np.uint64) % _MODULUS
-    return bytes(total.astype("<u4").data) + first[_SUMS_SIZE:]
+    pairs = zip(_RESIDUES.unpack_from(first), _RESIDUES.unpack_from(second), strict=True)
+    return _RESIDUES.pack(*[(a + b) % _MODULUS for a, b in pairs]) + first[_SUMS_SIZE:]
 
 
 def refine_hash(name: bytes, grid_step: float, parameter_count: int) -> bytes | None:
@@ -104,11 +105,12 @@ def refine_hash(name: bytes, grid_step: float, parameter_count: int) -> bytes | 
     for ratio in range(1, MAX_GRID_RATIO + 1):
         old_step = grid_step * ratio
         if old_step / grid_step == ratio and has_grid(name, old_step, parameter_count):
-            residues = np.frombuffer(name[:_SUMS_SIZE], "<u4").astype(np.uint64)
-            return hash_sums(residues[None] * np.uint64(ratio), grid_step, parameter_count)
+            residues = [residue * ratio % _MODULUS for residue in _RESIDUES.unpack_from(name)]
+            return _RESIDUES.pack(*residues) + _create_suffix(grid_step, parameter_count)
     return None
 
 
+@lru_cache(maxsize=2 * MAX_GRID_RATIO)
 def _create_suffix(grid_step: float, parameter_count: int) -> bytes:
     return blake3(struct.pack("<dQ", grid_step, parameter_count)).digest(4) + _MARKER
 

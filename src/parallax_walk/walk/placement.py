@@ -127,8 +127,12 @@ def _is_crowded(view: NetworkView, committee: list[int], site: int) -> bool:
     """
     loads = Counter(view.regions[item] for item in committee)
     load = loads[view.regions[site]]
-    return load == max(loads.values()) > 1 and any(
-        loads[view.regions[item]] < load - 1 and item not in committee for item in view.durable
+    if not load == max(loads.values()) > 1:
+        return False
+    # The token waits for this, and normally no region is that empty.
+    regions = {region for region in set(view.regions) if loads[region] < load - 1}
+    return bool(regions) and any(
+        view.regions[item] in regions and item not in committee for item in view.durable
     )
 
 

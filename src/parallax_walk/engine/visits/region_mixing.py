@@ -80,9 +80,7 @@ class AgreementMeter:
         self._context = context
         self._parent = parent
         self._weights = weights
-        view = context.topology.get_view()
-        has_groups = len({*view.regions, *list_uplink_classes(view)}) > 2
-        self._needs_diff = has_groups and parent.kind is Kind.UPDATE
+        self._needs_diff = parent.kind is Kind.UPDATE
         self._parent_update: Update | None = None
         self._agreement: float | None = None
 
@@ -109,8 +107,9 @@ class AgreementMeter:
         entry = self._weights.get(self._parent.weights_hash) if self._needs_diff else None
         if entry is None:
             return None
-        self._needs_diff = False
-        return entry.diff
+        self._needs_diff, view = False, self._context.topology.get_view()
+        has_groups = len({*view.regions, *list_uplink_classes(view)}) > 2
+        return entry.diff if has_groups else None
 
     def _store_update(self, result: Update | ParallaxError | None) -> None:
         if isinstance(result, Update):
