@@ -1,11 +1,16 @@
 """Links that are slower than declared, and so deliver control messages in order with weights."""
 
-from itertools import combinations, islice
+from itertools import combinations
 
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.routing.congestion import AVOIDANCE_S, MIN_SATURATION_S, CongestionMonitor
+from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.engine.routing.congestion import (
+    AVOIDANCE_S,
+    MAX_STATUS_INTERVAL_S,
+    CongestionMonitor,
+)
 from parallax_walk.overlay.router import TOKEN_PRIORITY
 from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite
 from tests.simulator.known_violations import check_known_bug_with_seeds, expect_failure
@@ -15,9 +20,12 @@ from tests.simulator.scripted import ScriptedSimulation
 OBSERVATION_S = 45
 
 
-def create_simulation(seed=0):
+def create_simulation(seed=0, is_private=True):
     """Return the simulation, an acceptor, and the directions in which that site sends."""
-    simulation = ScriptedSimulation(8, seed, parameter_count=60_000, walk=WalkSettings())
+    privacy = PrivacySettings(enabled=is_private)
+    simulation = ScriptedSimulation(
+        8, seed, parameter_count=60_000, walk=WalkSettings(), privacy=privacy
+    )
     site = simulation.list_acceptors()[0]
     return simulation, site, list(simulation.links.endpoints[site].values())
 
@@ -56,22 +64,36 @@ def wait_for_update(simulation, site, timeout_s):
     )
 
 
-def exclude_site_with_slow_uploads(seed):
-    """Return whether the site was off the route after OBSERVATION_S."""
-    simulation, site, uploads = create_simulation(seed)
+@pytest.mark.parametrize("seed", range(4))
+def test_site_whose_turns_are_regenerated_leaves_the_route(seed):
+    simulation, site, uploads = create_simulation(seed, is_private=False)
     throttle_endpoints(simulation, uploads)
     simulation.loop.run_for(OBSERVATION_S)
-    is_in_time = simulation.list_excluded_sites() == [site]
-    assert simulation.loop.run_until(lambda: simulation.list_excluded_sites() == [site], 180)
+    assert simulation.list_excluded_sites() == [site]
     simulation.wait_for_saves(70, OBSERVATION_S)
     assert simulation.event_counts["visit_failed"] == 0
+
+
+def exclude_private_site_with_slow_uploads(seed):
+    """Return whether the site left the route in time. Only its reservation may delay that."""
+    simulation, site, uploads = create_simulation(seed)
+    throttle_endpoints(simulation, uploads)
+    reservations, waits = simulation.hosts[site].engine.reservations, []
+    simulation.listeners.append(lambda *_: waits.append(reservations.is_result_waiting))
+    is_in_time = simulation.loop.run_until(simulation.list_excluded_sites, OBSERVATION_S)
+    assert is_in_time or any(waits)
+    assert simulation.loop.run_until(lambda: simulation.list_excluded_sites() == [site], 180)
+    # The later seeds only search for the bug.
+    if seed < 4 or not is_in_time:
+        simulation.wait_for_saves(70, OBSERVATION_S)
+        assert simulation.event_counts["visit_failed"] == 0
     return is_in_time
 
 
 @expect_failure("a holder with slow uploads can stall the walk while it waits for a reservation")
-def test_site_whose_turns_are_regenerated_leaves_the_route():
+def test_private_site_whose_turns_are_regenerated_leaves_the_route():
     """One seed in ten takes longer."""
-    check_known_bug_with_seeds(exclude_site_with_slow_uploads, 4, max_failure_count=2)
+    check_known_bug_with_seeds(exclude_private_site_with_slow_uploads, 4, max_failure_count=2)
 
 
 def test_site_that_receives_tokens_too_late_leaves_the_route_and_returns():
@@ -95,41 +117,20 @@ def test_paths_avoid_one_congested_link():
     wait_for_update(simulation, site, 10)
 
 
-def throttle_joining_link(seed):
-    """Return the simulation, the link's directions, and whether both ends advertise it."""
+@pytest.mark.parametrize("seed", range(4))
+def test_brief_congestion_is_advertised_and_moves_no_path_to_a_backup_link(seed):
     simulation = create_two_groups([(0, 5, 1000), (1, 6, 0.5)], seed)
-    endpoints = [simulation.links.endpoints[5][0], simulation.links.endpoints[0][5]]
-    known = simulation.hosts[5].engine.context.topology.advertisements
-    throttle_endpoints(simulation, endpoints)
-    return simulation, endpoints, lambda: all(known[site].congested_neighbors for site in (0, 5))
-
-
-def congest_link_briefly(seed):
-    """Return whether both ends advertise the congestion. Only then could a path move."""
-    simulation, endpoints, is_advertised = throttle_joining_link(seed)
-    simulation.loop.run_for(0.9 * MIN_SATURATION_S)
-    for endpoint in endpoints:
-        endpoint.bytes_per_s = endpoint.declared_bytes_per_s
+    endpoint = simulation.links.endpoints[5][0]
+    network = simulation.hosts[5].engine.context.network
+    advertisements = network.topology.advertisements
+    throttle_endpoints(simulation, [endpoint, endpoint.peer])
+    assert simulation.loop.run_until(
+        lambda: advertisements[0].congested_neighbors and advertisements[5].congested_neighbors,
+        OBSERVATION_S,
+    )
+    endpoint.bytes_per_s = endpoint.peer.bytes_per_s = endpoint.declared_bytes_per_s
     simulation.loop.run_for(20)
-    assert simulation.hosts[5].engine.context.network.get_path(0, 12_000) == (0,)
-    return is_advertised()
-
-
-def test_brief_congestion_moves_no_path_to_a_backup_link():
-    advertised_seeds = filter(congest_link_briefly, range(30))
-    assert len(list(islice(advertised_seeds, 2))) == 2
-
-
-def advertise_congestion(seed):
-    simulation, _, is_advertised = throttle_joining_link(seed)
-    is_in_time = simulation.loop.run_until(is_advertised, OBSERVATION_S)
-    assert simulation.loop.run_until(is_advertised, 2 * OBSERVATION_S)
-    return is_in_time
-
-
-@expect_failure("the round trips that show a congested link wait in its queue for over a minute")
-def test_congested_link_is_advertised_at_both_ends():
-    check_known_bug_with_seeds(advertise_congestion, 1)
+    assert network.get_path(0, 12_000) == (0,)
 
 
 def test_congested_link_is_avoided_if_a_slower_detour_is_fast_enough():
@@ -197,3 +198,18 @@ def test_one_drained_link_stays_in_use_and_avoidance_expires():
     monitor.record_status(2, sent_at=6, echo_time=6, now=6)
     assert monitor.update_links([1, 2], 6) == (1,)
     assert monitor.update_links([1, 2], 5 + AVOIDANCE_S) == ()
+
+
+@pytest.mark.parametrize("clock_rate", [0.52, 1, 2])
+@pytest.mark.parametrize("lost_direction", [None, "outbound", "inbound"])
+def test_link_is_congested_before_its_first_late_echo_arrives(clock_rate, lost_direction):
+    own, peer = CongestionMonitor(), CongestionMonitor()
+    for now in range(45):
+        is_delivered = now == 0 or lost_direction != "outbound"
+        if now % 4 == 0:
+            own.record_sent_status(1, now)
+            if is_delivered:
+                peer.record_status(0, now, None, now * clock_rate)
+        if now % round(MAX_STATUS_INTERVAL_S / clock_rate) == 0 and lost_direction != "inbound":
+            own.record_status(1, now * clock_rate, peer.get_echo_time(0, now * clock_rate), now)
+    assert own.update_links([1], 45) == ((1,) if lost_direction else ())

@@ -61,6 +61,7 @@ class Gossip:
             witnessed=None if replica.state.witnessed == replica.anchor else replica.witnessed,
         )
         for neighbor in neighbors:
+            self._context.congestion.record_sent_status(neighbor, status.sent_at)
             echo_time = self._context.congestion.get_echo_time(neighbor, status.sent_at)
             has_sent_bulk = self._has_sent_bulk(neighbor, status.sent_at)
             self._context.network.send_to_neighbors(
