@@ -130,7 +130,7 @@ def test_overload_that_makes_all_links_seem_slow_does_not_multiply_the_visits(mo
 
 
 def recover_from_a_slow_relay(seed):
-    """Return whether the walk had its rate again from 10 s after the fault. It must from 30 s."""
+    """Return whether the walk had its rate again from 10 s after the fault. It must from 20 s."""
     options = {"link_offsets": (1, 2, 5), "link_mbit_s": 100, "parameter_count": 20_000}
     simulation = create_simulation(20, 4, seed=seed, **options)
     simulation.loop.run_for(4)
@@ -138,14 +138,14 @@ def recover_from_a_slow_relay(seed):
     site = simulation.list_others(simulation.list_acceptors())[2]
     for endpoint in simulation.links.endpoints[site].values():
         endpoint.bytes_per_s = endpoint.peer.bytes_per_s = 3000
-    counts = [len(list_authors(collect_records(simulation, 10), Kind.UPDATE)) for _ in range(4)]
-    assert counts[3] >= 0.9 * healthy_count
+    counts = [len(list_authors(collect_records(simulation, 10), Kind.UPDATE)) for _ in range(3)]
+    assert counts[1] >= 0.5 * healthy_count and counts[2] >= 0.9 * healthy_count
     return counts[1] >= 0.9 * healthy_count
 
 
 @expect_failure("the links of a slow relay are measured too late")
 def test_relay_with_undeclared_slow_links_leaves_the_others_their_rate():
-    check_known_bug_with_seeds(recover_from_a_slow_relay, 2)
+    check_known_bug_with_seeds(recover_from_a_slow_relay, 4)
 
 
 def test_new_walk_doubles_its_running_visits_with_each_turnaround(monkeypatch):
@@ -157,43 +157,34 @@ def test_new_walk_doubles_its_running_visits_with_each_turnaround(monkeypatch):
     assert min(map(get_age, updates[-10:])) >= 12
 
 
-def wait_until_closely(simulation, condition):
-    assert any(condition() or simulation.loop.run_for(0.005) for _ in range(6000))
-
-
-def test_site_that_returns_shortly_before_its_turn_passes_at_once(monkeypatch):
+def test_site_that_returns_shortly_before_its_turn_passes_at_once():
     simulation = create_simulation(48, 40, link_offsets=(1, 7))
     simulation.get_visit_s = lambda site: 3.0
     site, events = simulation.list_others(simulation.list_acceptors())[0], []
 
-    def count_unplanned_sites():
-        engine = simulation.hosts[simulation.list_acceptors()[0]].engine
-        walk = decode_walk_state(engine.replica.latest.chain.entries[-1].walk_state)
-        return 48 - walk.planned.bit_count()
+    def return_before_round_ends(time, author, event, fields):
+        if event != "proposed" or not engine.context.is_draining:
+            return
+        entry = simulation.hosts[author].engine.replica.latest.chain.entries[-1]
+        if 2 <= 48 - decode_walk_state(entry.walk_state).planned.bit_count() <= 5:
+            engine.context.is_draining = False
+            engine.request_poll()
+            # A burst of turns would plan the rest of the round before the advertisement arrives.
+            holder = simulation.hosts[entry.record.next_holder.site].engine._holder
+            holder.poll = lambda: None
+            simulation.loop.call_later(0.2, None, delattr, holder, "poll")
 
     def list_turns():
         return [(b[3]["kind"], b[0] - a[0]) for a, b in pairwise(events) if b[1] == site]
 
+    simulation.stop_site(site, is_silent=False)
+    simulation.start_site(site)
+    engine = simulation.hosts[site].engine
+    engine.context.is_draining = True
+    simulation.wait_for_saves(100, timeout_s=60)
+    simulation.listeners.append(return_before_round_ends)
     simulation.listeners.append(lambda *item: item[2] == "proposed" and events.append(item))
-    # The round's last turns can be planned before the advertisement of the return has arrived.
-    for _ in range(8):
-        simulation.stop_site(site, is_silent=False)
-        simulation.start_site(site)
-        host = simulation.hosts[site]
-        with monkeypatch.context() as patch:
-            patch.setattr(host.engine.context, "is_draining", True)
-            simulation.wait_for_saves(100, timeout_s=60)
-            # The turns are planned in bursts, so this state lasts only for milliseconds.
-            wait_until_closely(simulation, lambda: count_unplanned_sites() > 12)
-            wait_until_closely(simulation, lambda: 2 <= count_unplanned_sites() <= 12)
-        host.engine.request_poll()
-        events.clear()
-        returned_at = simulation.loop.now
-        assert simulation.loop.run_until(lambda: "update" in dict(list_turns()), 30)
-        if next(item[0] for item in events if item[1] == site) - returned_at < 2:
-            break
-    else:
-        pytest.fail("the site never returned shortly before its turn")
+    assert simulation.loop.run_until(lambda: "update" in dict(list_turns()), 30)
     kind, held_s = list_turns()[0]
     assert kind == "pass" and held_s < 0.2
     assert len(list_turns()) <= 3
