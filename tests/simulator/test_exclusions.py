@@ -70,11 +70,21 @@ def test_checker_reports_an_exclusion_beyond_its_turns(monkeypatch):
         simulation.loop.run_for(40)
 
 
-def test_checker_reports_an_exclusion_that_outlasts_the_suspensions(monkeypatch):
+@pytest.mark.parametrize("fault", ["suspensions", "suspensions after a cut", "link outages"])
+def test_checker_reports_an_exclusion_that_outlasts_its_cause(monkeypatch, fault):
     end_exclusions = delays.end_exclusions
     monkeypatch.setattr(delays, "end_exclusions", lambda *x: end_exclusions(*x[:4], lambda _: True))
     simulation = ScriptedSimulation(7, link_offsets=(1, 2), walk=WalkSettings())
-    suspend_repeatedly(simulation, 1, 15)
+    if fault == "suspensions after a cut":
+        for is_cut in (True, False):
+            simulation.links.set_cut([simulation.links.endpoints[1][2]], is_cut)
+    if fault == "link outages":
+        for _ in range(15):
+            for is_isolated, duration_s in ((True, 1.85), (False, 0.1)):
+                simulation.set_isolated([1], is_isolated)
+                simulation.loop.run_for(duration_s)
+    else:
+        suspend_repeatedly(simulation, 1, 15)
     with pytest.raises(ViolationError, match=r"P5: site 1 is excluded .* allow 0 s"):
         simulation.loop.run_for(40)
 

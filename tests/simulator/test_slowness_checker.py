@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.adapter.linear_hash import is_linear_hash
+from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.visits import delays, early_turn
 from parallax_walk.engine.visits.outcome import Outcome
@@ -23,15 +24,35 @@ def create_simulation(site_count, depth):
     return ScriptedSimulation(site_count, lookahead_depth=depth, privacy=privacy)
 
 
-@pytest.mark.parametrize("other_fault", [None, "absent site", "slow link"])
+@pytest.mark.parametrize("other_fault", [None, "absent site", "slow link", "order"])
 def test_healthy_site_that_always_passes(monkeypatch, other_fault):
-    simulation, choose_outcome = create_simulation(6, 2), early_turn.EarlyTurn.choose_outcome
+    simulation = create_simulation(6, 2)
     if other_fault == "slow link":
         endpoint = simulation.links.endpoints[4][5]
         endpoint.declared_bytes_per_s = endpoint.peer.declared_bytes_per_s = 1
     elif other_fault == "absent site":
         simulation.stop_sites([5])
         simulation.loop.run_for(FAULT_MEMORY_S + 5)
+    elif other_fault == "order":
+        simulation.authority.set_lookahead_depth(3)
+    expect_passes_to_be_reported(monkeypatch, simulation)
+
+
+def test_healthy_site_that_always_passes_while_the_acceptors_rotate(monkeypatch):
+    walk = WalkSettings(placement="route")
+    simulation = ScriptedSimulation(9, lookahead_depth=2, walk=walk)
+    assert len({record.acceptors for record in simulation.checker.chosen}) > 1
+    expect_passes_to_be_reported(monkeypatch, simulation)
+
+
+def test_unreachable_quorum_counts_with_its_declared_rates():
+    simulation = ScriptedSimulation(6, link_mbit_s=100)
+    simulation.stop_sites([3, 4, 5])
+    assert simulation.links.get_widest_rate(0, set(simulation.sites), 4) == 100e6 / 8
+
+
+def expect_passes_to_be_reported(monkeypatch, simulation):
+    choose_outcome = early_turn.EarlyTurn.choose_outcome
     monkeypatch.setattr(
         early_turn.EarlyTurn,
         "choose_outcome",
@@ -43,9 +64,12 @@ def test_healthy_site_that_always_passes(monkeypatch, other_fault):
         simulation.loop.run_for(10)
 
 
-@pytest.mark.parametrize("depth", [0, 2])
-def test_healthy_site_that_is_charged(monkeypatch, depth):
+@pytest.mark.parametrize(("depth", "is_link_cut"), [(0, False), (2, False), (2, True)])
+def test_healthy_site_that_is_charged(monkeypatch, depth, is_link_cut):
     simulation = create_simulation(6, depth)
+    if is_link_cut:
+        simulation.links.set_cut([simulation.links.endpoints[0][1]], True)
+        simulation.loop.run_for(10)
     holder = simulation.hosts[0].engine.context.holder
     monkeypatch.setattr(
         delays.DelayMeter,

@@ -32,7 +32,7 @@ from parallax_walk.testbed.simulator.witnesses import WitnessChecker
 from parallax_walk.testbed.simulator.world import World
 
 MAX_REPEATED_VISIT_COUNT = 3
-CHANGE_EVENTS = ("fault", "node_stopped", "manifest_installed", "regenerated")
+CHANGE_EVENTS = ("fault", "node_stopped", "regenerated")
 _VOTE_DECODER = msgspec.msgpack.Decoder(tuple[str, bytes, Ballot])
 _STATE_DECODER = msgspec.msgpack.Decoder(AcceptorState)
 
@@ -144,9 +144,6 @@ class Checker:
     def _choose_record(self, record: Record) -> None:
         for child in self.history.choose_record(record):
             self.copies.chosen_at.setdefault(child.hash, self._simulation.loop.now)
-            if child.child_acceptor_sites != dict(child.acceptors).keys():
-                # The new acceptors send no checkpoint until they have the weights.
-                self.faults.record_change()
             self._check_committee_size(child)
             self._check_age(child)
             if child in self.history.newest and not self.is_exempt:

@@ -29,6 +29,8 @@ class _Allowance(NamedTuple):
     excluded_until: float = -math.inf
     # The part of that which delays in its own visits allow, whatever has become of their cause.
     visit_until: float = -math.inf
+    # The same for delays that recur in turn after turn, although it advertises no fault.
+    repetition_until: float = -math.inf
     # Whether it has been suspended repeatedly since its last charge.
     has_stalled: bool = False
 
@@ -77,16 +79,17 @@ class ExclusionChecker:
         return sites
 
     def _get_allowed_end(self, holder: Holder, record: Record) -> float:
-        """An exclusion for repeated suspensions ends with them. A link's fault lasts longer."""
+        """An exclusion for an advertised fault ends when the advertisement has to."""
         faults, allowance = self._faults, self._allowances[holder]
         # The advertisement of the second suspension has reached every holder by the third.
         if record.kind is Kind.UPDATE and faults.count_recent_suspensions(holder.site) >= 3:
             self._allowances[holder] = allowance._replace(has_stalled=True)
-        is_over = allowance.has_stalled and not (
-            faults.is_recent(faults.get_own_fault_time(holder.site))
-            or holder.site in self._simulation.links.impaired_at
-        )
-        return allowance.visit_until if is_over else allowance.excluded_until
+        has_fault = faults.is_recent(faults.get_own_fault_time(holder.site))
+        if has_fault or faults.may_advertise_slow_links(holder.site):
+            return allowance.excluded_until
+        if allowance.has_stalled:
+            return allowance.visit_until
+        return max(allowance.visit_until, allowance.repetition_until)
 
     def _add_charge(self, holder: Holder, record: Record, turn: _Turn | None) -> None:
         """Apply the documented rule to the longest delay that the turn can have had."""
@@ -110,8 +113,16 @@ class ExclusionChecker:
         is_chargeable = previous.paid_at > now_s or delay_s > MAX_UNCERTAIN_DELAY_S + FREE_DELAY_S
         if site == record.author and (has_visit_fault or (is_stable and is_chargeable)):
             visit_until = excluded_until
+        # With lookahead, only a regeneration charges a site that advertises no fault.
+        is_unexplained = (
+            record.kind is Kind.REGENERATE or not turn or self._was_delayed(record, turn)
+        )
+        has_recurred = is_unexplained and previous.paid_at > now_s
+        repetition_until = excluded_until if has_recurred else previous.repetition_until
         paid_at = now_s + (1 + is_repeated) * debt_s
-        self._allowances[holder] = _Allowance(paid_at, excluded_until, visit_until)
+        self._allowances[holder] = _Allowance(
+            paid_at, excluded_until, visit_until, repetition_until
+        )
 
     def _get_max_delay_s(
         self, site: int, record: Record, turn: _Turn | None, has_stalled: bool

@@ -4,7 +4,7 @@ A silent cut holds frames back, as TCP does, until it heals or the connection ti
 """
 
 import math
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Callable, Iterable, Mapping, Set
 from heapq import heappop, heappush
 from itertools import count
 from random import Random
@@ -77,8 +77,12 @@ class SimulatedLinks:
         # By site: since when no link works in both directions, and when its last outage ended.
         self._silent_since: dict[int, float] = {}
         self.outage_ended_at: dict[int, float] = {}
+        # Each gets the site and the start time of an outage that several connections have survived.
+        self.outage_listeners: list[Callable[[int, float], None]] = []
         # By site, when one of its links was last cut or healed, or lost or delayed a frame.
         self.impaired_at: dict[int, float] = {}
+        # By site, when one of its links first and last delivered a frame later than declared.
+        self.delay_intervals: dict[int, tuple[float, float]] = {}
         self.endpoints = [
             {edge.neighbor: Endpoint(site, edge) for edge in edges}
             for site, edges in enumerate(view.edges)
@@ -98,7 +102,16 @@ class SimulatedLinks:
         ]
 
     def get_widest_rate(self, site: int, targets: Set[int], count: int) -> float:
-        """Return the highest declared rate at which working links reach `count` of `targets`."""
+        """Return the highest declared rate at which working links reach `count` of `targets`.
+
+        If they reach fewer, all links count.
+        """
+        rate = self._search_widest_rate(site, targets, count, self._is_healthy)
+        return rate or self._search_widest_rate(site, targets, count, lambda _: True)
+
+    def _search_widest_rate(
+        self, site: int, targets: Set[int], count: int, is_usable: Callable[[Endpoint], bool]
+    ) -> float:
         queue, reached = [(-math.inf, site)], set[int]()
         while queue:
             negative_rate, item = heappop(queue)
@@ -107,7 +120,7 @@ class SimulatedLinks:
                 if len(reached & targets) >= count:
                     return -negative_rate
                 for neighbor, end in self.endpoints[item].items():
-                    if self._is_healthy(end):
+                    if is_usable(end):
                         heappush(queue, (max(negative_rate, -end.declared_bytes_per_s), neighbor))
         return 0.0
 
@@ -135,7 +148,7 @@ class SimulatedLinks:
             return
         duration_s = len(frame) / endpoint.bytes_per_s
         if endpoint.bytes_per_s < endpoint.declared_bytes_per_s:
-            self._record_impairment(endpoint)
+            self._record_delay(endpoint)
         if priority == CONTROL_PRIORITY or (
             duration_s < MIN_QUEUED_DURATION_S and not endpoint.is_sending
         ):
@@ -180,8 +193,10 @@ class SimulatedLinks:
                 delays_s.append(delays_s[0] + draw() * faults.max_delay_s)
             if draw() < faults.loss:
                 del delays_s[0]
-            if delays_s != [endpoint.delay_s + duration_s]:
+            if not delays_s:
                 self._record_impairment(endpoint)
+            elif max(delays_s) > endpoint.delay_s + duration_s:
+                self._record_delay(endpoint)
         for delay_s in delays_s:
             self._loop.call_later(
                 delay_s, peer.host, peer.host.engine.receive_frame, endpoint.site, frame
@@ -189,6 +204,12 @@ class SimulatedLinks:
 
     def _record_impairment(self, endpoint: Endpoint) -> None:
         self.impaired_at[endpoint.site] = self.impaired_at[endpoint.peer.site] = self._loop.now
+
+    def _record_delay(self, endpoint: Endpoint) -> None:
+        self._record_impairment(endpoint)
+        now = self._loop.now
+        for site in (endpoint.site, endpoint.peer.site):
+            self.delay_intervals[site] = self.delay_intervals.get(site, (now,))[0], now
 
     def _is_healthy(self, endpoint: Endpoint) -> bool:
         for end in (endpoint, endpoint.peer):
@@ -214,10 +235,13 @@ class SimulatedLinks:
                 self._silent_since[site] = now
                 self._loop.call_later(MIN_OUTAGE_S, None, self._start_outage, site, now)
         else:
-            self._silent_since.pop(site, None)
+            silent_since = self._silent_since.pop(site, now)
             if self.outage_ended_at.get(site, now) > now:
                 self.outage_ended_at[site], host = now, self.hosts[site]
                 self._loop.call_later(0, host, host.engine.set_link_outage, False)
+                if sum(end.connection_id is not None for end in self.endpoints[site].values()) > 1:
+                    for listener in self.outage_listeners:
+                        listener(site, silent_since)
 
     def _start_outage(self, site: int, silent_since: float) -> None:
         if self._silent_since.get(site) == silent_since:

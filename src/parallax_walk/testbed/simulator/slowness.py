@@ -80,8 +80,11 @@ class SlownessChecker:
         updates.append((self._simulation.loop.now, self._simulation.get_visit_s(host.site)))
 
     def _may_be_late(self, site: int) -> bool:
-        has_fault = self._faults.is_recent(self._get_fault_time(site))
-        return has_fault or self._get_slowdown(site) > MAX_SLOWDOWN
+        return (
+            self._faults.is_recent(self._get_fault_time(site))
+            or self._simulation.get_visit_s(site) > MAX_SLOWDOWN * self._get_median_visit_s()
+            or self._has_slow_paths(site, self._get_median_visit_s())
+        )
 
     def _get_fault_time(self, site: int) -> float:
         """A visit depends on the sites that send its weights and take its diff."""
@@ -92,15 +95,22 @@ class SlownessChecker:
     def _get_slowdown(self, site: int) -> float:
         """Return the longest turnaround of `site` at the declared rates, in median visits."""
         simulation = self._simulation
-        median_s = statistics.median(map(simulation.get_visit_s, self._hosts))
         # The walk's own median follows slowly when all visits become longer.
-        median_s = min([median_s, *(visit_s for _, visit_s in self._updates[site])])
-        endpoints = [end for ends in simulation.links.endpoints for end in ends.values()]
-        acceptors = self._hosts[site].engine.replica.anchor.child_acceptors
-        count = get_required_vote_count(acceptors)
-        rate = simulation.links.get_widest_rate(site, dict(acceptors).keys(), count)
-        if len(self._hosts) * simulation.schedule.parameter_count > rate * median_s:
-            # The best paths to a quorum cannot carry the diffs of a round.
+        median_s = min(
+            [self._get_median_visit_s(), *(visit_s for _, visit_s in self._updates[site])]
+        )
+        if self._has_slow_paths(site, median_s):
             return math.inf
+        endpoints = [end for ends in simulation.links.endpoints for end in ends.values()]
         delay_s = TURNAROUND_LINK_COUNT * max((end.delay_s for end in endpoints), default=0.0)
         return (simulation.get_visit_s(site) + delay_s) / median_s
+
+    def _get_median_visit_s(self) -> float:
+        return statistics.median(map(self._simulation.get_visit_s, self._hosts))
+
+    def _has_slow_paths(self, site: int, visit_s: float) -> bool:
+        """Return whether the best paths to a quorum need over `visit_s` for a round's diffs."""
+        acceptors = self._hosts[site].engine.replica.anchor.child_acceptors
+        count = get_required_vote_count(acceptors)
+        rate = self._simulation.links.get_widest_rate(site, dict(acceptors).keys(), count)
+        return len(self._hosts) * self._simulation.schedule.parameter_count > rate * visit_s
