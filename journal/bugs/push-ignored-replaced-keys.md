@@ -10,3 +10,6 @@ One key can be replaced although no acceptor can be spared. A manifest that also
 **Cost.** Replacing more keys than the acceptors can spare takes several pushes, or `--force`.
 
 **Test.** `test_push_counts_sites_with_replaced_keys_as_disconnected` in `tests/admin/test_distribution.py`.
+
+**The same mistake elsewhere.** A review found that the check of the ledger's earlier lists of members still counted such a site as running, so one new key could stop the walk until that site had restarted.
+It now counts as disconnected there too (`test_new_key_is_refused_while_the_ledger_needs_that_site`).

@@ -86,6 +86,19 @@ def test_removal_is_refused_while_the_ledger_needs_the_first_members(monkeypatch
     simulation.wait_for_saves(20)
 
 
+def test_new_key_is_refused_while_the_ledger_needs_that_site(monkeypatch):
+    simulation = OperatedSimulation(5, monkeypatch)
+    for _ in range(2):
+        simulation.add_absent_site()
+    simulation.start_absent_site(6)
+    simulation.wait_for_saves(20)
+    simulation.remove_site(4)
+    simulation.wait_for_saves(20)
+    manifest = changes.append_public_key(simulation.manifest, "s003", b"new key")
+    with pytest.raises(ConfigurationError, match=r"earlier list of 5 members.*start s005"):
+        simulation.push_manifest(manifest)
+
+
 def test_second_removal_waits_until_the_first_is_witnessed(monkeypatch):
     simulation = OperatedSimulation(8, monkeypatch)
     for site in (5, 6, 7):

@@ -24,14 +24,23 @@ def check_member_lists(client: Client, current: Manifest, manifest: Manifest) ->
     """Raise ConfigurationError if the sites that `manifest` stops are needed in some list."""
     reachable_ids = {site.site_id for site in client.list_sites() if site.is_reachable}
     running = {index for index, site in enumerate(current.sites) if site.site_id in reachable_ids}
-    remaining = _list_remaining_sites(manifest, running)
+    # A running node loses its links with its old key. A revocation is pushed even at that cost.
+    rekeyed = {
+        index
+        for index, (old, new) in enumerate(zip(current.sites, manifest.sites, strict=False))
+        if manifest.is_admitted(old) and old.public_keys[-1] != new.public_keys[-1]
+    }
+    remaining = _list_remaining_sites(manifest, running - rekeyed)
     has_removal = manifest.member_list.removed_sites != current.member_list.removed_sites
     if remaining == running and not has_removal:
         return
     # An uncommitted manifest's list may still be appended, and only running sites complete it.
-    record = _wait_for_record(client, current, needs_current_list=remaining != running)
+    record = _wait_for_record(client, current, needs_current_list=remaining != running - rekeyed)
     for member_list in (*record.memberships, current.member_list):
-        _check_member_list(member_list, manifest, running, remaining)
+        # One key must be replaceable even if the current list has no site to spare.
+        is_tolerated = len(rekeyed) == 1 and member_list == manifest.member_list
+        sites = _list_remaining_sites(manifest, running) if is_tolerated else remaining
+        _check_member_list(member_list, manifest, running, sites)
 
 
 def _check_member_list(
