@@ -17,5 +17,14 @@ disk goes back together, the other sites cannot tell either. Only something that
 
 Sites already name such a disk in `notes.privacy_budget_copies`, so there is no new setting. The file may lag and never leads,
 so it raises no false alarm. One thread for each copy does the writes, and only if the count has changed.
-A share that is missing, or silent for 5 s, does not prevent a start; that start then lacks this evidence. Counting it as a restore
-would turn one file server's outage on patch night into lost state at every site that uses it.
+
+## A share that is missing after a reboot
+
+| Option | Result |
+|---|---|
+| Start without the evidence | Release 0.6.0. The guard failed open exactly when machines are restored, since a share is often mounted last |
+| Count the start as a restore | One file server's outage on patch night would be lost state at every site that uses it, and could not be undone |
+| Start, and count in no quorum until the share answers | Not built. The node would overwrite the run that the share must be compared with, so that value would need its own storage across restarts |
+| **Exit, and change nothing** | Chosen. The service manager repeats the start. Deleting `restore-marker` ends the wait, as a restore |
+
+A restart without a reboot needs no share, because the volatile counter shows that nothing went back.

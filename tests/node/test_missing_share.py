@@ -1,26 +1,69 @@
-"""A restored image whose only evidence is on a share that is not mounted at the start."""
+"""A disk image that is restored while the share with the site's `last-run.*` copy is missing."""
 
 import shutil
+from contextlib import closing
 
+import pytest
+
+from parallax_walk.errors import StorageError
+from parallax_walk.node.last_run_copies import check_last_run_copies, list_last_run_paths
 from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.storage.marker_files import MARKER_NAME
+from parallax_walk.storage.state_directory import StateDirectory
 from parallax_walk.testbed.faults.snapshots import restore_image
-from tests.node.test_last_run_copies import run_node
-from tests.simulator.known_violations import check_known_bug, expect_failure
+from tests.node.test_last_run_copies import create_config
 
 
-@expect_failure("a missing share counts as no evidence of a restore")
-def test_image_is_not_taken_for_a_reboot_while_the_share_is_missing(tmp_path, monkeypatch):
+@pytest.fixture
+def machine(tmp_path, monkeypatch):
     monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "run"))
-    machine, share = tmp_path / "machine", tmp_path / "share"
-    machine.mkdir()
-    share.mkdir()
-    run_node(machine)
+    for name in ("machine", "share"):
+        (tmp_path / name).mkdir()
+    return tmp_path / "machine"
+
+
+def start_node(machine, has_copy=True):
+    config = create_config(machine, has_copy)
+    paths = list_last_run_paths(config, b"genesis")
+    with closing(StateDirectory(machine / "state", last_run_paths=paths)) as store:
+        check_last_run_copies(config, b"genesis", store)
+        store.mark_continuous()
+        store.write_batch({"key": b"value"}, ())
+        return store.continuity
+
+
+@pytest.mark.parametrize("has_mount_point", [False, True])
+@pytest.mark.parametrize("expected", [Continuity.REBOOTED, Continuity.RESTORED])
+def test_start_after_a_reboot_waits_for_the_share(machine, tmp_path, expected, has_mount_point):
+    share = tmp_path / "share"
+    start_node(machine)
     shutil.copytree(machine / "state", tmp_path / "image")
-    run_node(machine)
-    restore_image(machine / "state", tmp_path / "image")
+    start_node(machine)
+    if expected is Continuity.RESTORED:
+        restore_image(machine / "state", tmp_path / "image")
     shutil.rmtree(tmp_path / "run")
-    assert any(share.iterdir())
     share.rename(tmp_path / "unmounted")
-    continuity = run_node(machine)
-    assert continuity is not Continuity.CONTINUOUS
-    check_known_bug(continuity is not Continuity.REBOOTED, continuity)
+    if has_mount_point:
+        share.mkdir()
+    for _ in range(2):
+        with pytest.raises(StorageError, match="mount the disk"):
+            start_node(machine)
+    (tmp_path / "unmounted").rename(share)
+    assert start_node(machine) is expected
+
+
+def test_lost_share_is_needed_neither_without_a_reboot_nor_for_a_restore(machine, tmp_path):
+    start_node(machine)
+    shutil.rmtree(tmp_path / "share")
+    assert start_node(machine) is Continuity.CONTINUOUS
+    shutil.rmtree(tmp_path / "run")
+    with pytest.raises(StorageError):
+        start_node(machine)
+    (machine / "state" / MARKER_NAME).unlink()
+    assert start_node(machine) is Continuity.RESTORED
+
+
+def test_share_can_be_added_at_a_reboot(machine, tmp_path):
+    start_node(machine, has_copy=False)
+    shutil.rmtree(tmp_path / "run")
+    assert start_node(machine) is Continuity.REBOOTED

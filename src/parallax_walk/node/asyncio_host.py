@@ -13,9 +13,9 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.engine.events import Event
-from parallax_walk.errors import ParallaxError
+from parallax_walk.errors import ParallaxError, StorageError
 from parallax_walk.node.evaluator import WorkerEvaluator
-from parallax_walk.node.last_run_copies import list_last_run_paths
+from parallax_walk.node.last_run_copies import check_last_run_copies, list_last_run_paths
 from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
@@ -46,6 +46,11 @@ def open_store(config: NodeConfig, signed_manifest: bytes) -> StateDirectory:
         with suppress(OSError):
             PrivacyBudget(Path(config.notes.privacy_budget_file)).record_missing_restore_marker()
     store = StateDirectory(directory, config.select_retention_slots(manifest), paths)
+    try:
+        check_last_run_copies(config, manifest.genesis.hash, store)
+    except StorageError:
+        store.close()
+        raise
     if is_database_lost:
         store.write_batch({PENDING_RESTORE_KEY: RestoreEvidence.LOST_STATE.value}, ())
     return store

@@ -1,7 +1,7 @@
 """Keeps a `last-run.*` file beside each of `notes.privacy_budget_copies`.
 
-Such a file is on another disk, so it reveals a restored image of this machine. The node runs
-without a copy that is unavailable.
+Such a file is on another disk, so it reveals a restored image of this machine. After a reboot, the
+node starts only once it has read every copy. Otherwise it runs without one that is unavailable.
 """
 
 import os
@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.errors import StorageError
 from parallax_walk.storage.continuity import get_runtime_directory
 from parallax_walk.storage.files import write_file
 from parallax_walk.storage.last_run import (
@@ -21,7 +22,8 @@ from parallax_walk.storage.last_run import (
     is_readable,
     read_last_run,
 )
-from parallax_walk.storage.state_directory import WRITE_COUNT_NAME
+from parallax_walk.storage.marker_files import MARKER_NAME
+from parallax_walk.storage.state_directory import WRITE_COUNT_NAME, StateDirectory
 
 UPDATE_INTERVAL_S = 1.0
 
@@ -30,6 +32,16 @@ def list_last_run_paths(config: NodeConfig, genesis_hash: bytes) -> list[Path]:
     path, copy_paths = _get_paths(config, genesis_hash)
     usable = [item for item in copy_paths if is_readable(item) and os.access(item.parent, os.W_OK)]
     return [path, get_runtime_directory() / path.name, *usable]
+
+
+def check_last_run_copies(config: NodeConfig, genesis_hash: bytes, store: StateDirectory) -> None:
+    """Raise StorageError if only an unavailable copy could tell this reboot from a disk image."""
+    for path in filter(store.lacks_last_run, _get_paths(config, genesis_hash)[1]):
+        raise StorageError(
+            f"cannot read {path}, which shows whether this reboot was a restore from a disk "
+            "image; mount the disk in notes.privacy_budget_copies. If that file is lost, delete "
+            f"{Path(config.state_directory, MARKER_NAME)}, which counts as a restore"
+        )
 
 
 @contextmanager

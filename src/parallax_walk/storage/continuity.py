@@ -115,6 +115,10 @@ class ContinuityMarkers:
         self._open_counter(self._previous_counter_path, write_count)
         return Continuity.CONTINUOUS
 
+    def lacks_last_run(self, path: Path) -> bool:
+        """Return whether `check_continuity` could not read a file that may show a later run."""
+        return self._run_number > 0 and self._last_run_files.is_unavailable(path)
+
     def create_initial_marker(self, write_count: int) -> bytes:
         """Return the value that tells a database on which no node has run from its copies."""
         fingerprint = self._files.create_files(write_count)

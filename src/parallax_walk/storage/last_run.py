@@ -58,16 +58,22 @@ class LastRunFiles:
     def __init__(self, paths: Sequence[Path]) -> None:
         self.paths = [path.absolute() for path in paths]
         self._runs: dict[Path, LastRun] = {}
+        self._previous_paths: set[Path] = set()
         for path in self.paths:
             with suppress(FileNotFoundError, NotADirectoryError):
                 self._load_run(path)
 
     def load_previous_files(self, paths: Iterable[bytes]) -> None:
         """Also read, and later update, those `paths` of the last run that are still accessible."""
-        for path in {Path(os.fsdecode(path)) for path in paths} - set(self.paths):
+        self._previous_paths = {Path(os.fsdecode(path)) for path in paths}
+        for path in self._previous_paths - set(self.paths):
             with suppress(OSError):
                 if is_readable(path):
                     self._load_run(path)
+
+    def is_unavailable(self, path: Path) -> bool:
+        """Return whether `path` was not read, unless it is a new file in a usable directory."""
+        return path not in self._runs and (path in self._previous_paths or path not in self.paths)
 
     def has_later_run(self, run_number: int, run_id: bytes, write_count: int) -> bool:
         """Return whether a file shows a later run, or a later write of the same run."""

@@ -142,6 +142,10 @@ class StateDirectory:
                 os.close(self._directory_descriptor)
                 raise
 
+    def lacks_last_run(self, path: Path) -> bool:
+        """Return whether the unread last-run file at `path` could show this reboot as a restore."""
+        return self.continuity is Continuity.REBOOTED and self._markers.lacks_last_run(path)
+
     def mark_original(self) -> None:
         """Declare these files the originals of a directory on which no node has run."""
         with self._translate_errors():

@@ -1,0 +1,13 @@
+# A missing share hid a restored disk image
+
+**Found by** a review of the documented limits. With the share of `notes.privacy_budget_copies` unmounted, or silent for 5 s, a restored image counted as a reboot.
+
+**Cause.** An unreadable `last-run.*` file was treated like one that shows no later run.
+
+**Fix.** After a reboot the node exits with the cause and the remedy until it has read every copy. That includes an empty mount point, because the database lists the files of its last run. `../last-run-copies.md` has the options.
+
+**Cost.** Such a site does not relay or answer until its share is back. In a container or on ZFS that applies to every restart. It could not train without the share before either.
+
+**What stays.** An image that is under about a second older than the node's last write.
+
+**Test.** `tests/node/test_missing_share.py`.
