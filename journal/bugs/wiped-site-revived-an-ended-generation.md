@@ -12,18 +12,12 @@ The rule is local to the wiped site, so it needs no protocol level. The simulato
 
 **Test.** `test_wiped_site_does_not_revive_the_generation_that_a_recovery_ended`.
 
-## Still open: a disk image instead of the wipe
+## A disk image instead of the wipe
 
-The same happens at any size from nine members if the site returns to a disk image that nothing reveals. The docs promise that three such rollbacks lose nothing, but a recovery by a bare majority shares only one site with the next witness quorum.
+The same test showed it on 17 nodes with a disk image, which nothing on the site reveals.
 
-To the cut-off side, that run equals one without a recovery, in which the site has merely rebooted. So one of three promises must give way:
+**Fix, in part.** The neighbors expose an image that is older than the partition. With a newer one the earlier generation still saves, but its sites keep those saves and raise the alarm.
+`../ended-generations.md` has the options, and the proof that the rest cannot be prevented.
 
-| Option | What it costs |
-|---|---|
-| A rebooted disk counts only within a replacement quorum, until it has rejoined | The walk no longer runs with any majority. With 12 members and six down, it would need three to return from a reboot instead of one |
-| `recover` needs a replacement quorum, or else `--absent-sites-stopped` | `recover` is mostly needed exactly when that quorum is missing. Nearly every use would carry the option, which nothing can check |
-| Tolerate no image among a bare majority until the absent sites have the new manifest | Today's behavior |
-
-Neither of the first two was built. The second is the cheaper, and is safe whenever the operator's statement is true. A founding committee, which must admit empty disks, has the same gap for wipes.
-
-**Test.** `test_disk_image_does_not_revive_the_generation_that_a_recovery_ended`, an expected failure.
+**Tests.** `test_image_from_before_the_partition_is_exposed_by_the_neighbors`, `test_saves_of_a_revived_generation_are_kept_and_raise_the_alarm`, and the expected failure
+`test_image_from_the_partition_does_not_revive_the_generation_that_a_recovery_ended`.

@@ -39,6 +39,7 @@ from parallax_walk.protocol.messages import (
     ForkProof,
     Message,
     ReplacementPhase,
+    RowsSeen,
     Witnessed,
 )
 from parallax_walk.protocol.records import LedgerRow
@@ -115,6 +116,7 @@ class FuzzedNetwork:
         engine.context.network.send(peer, ProvisionalGuarantee(Guarantee(True, 8.0, 1e-7)))
         engine.context.network.send(peer, TableRequest(0, 0, [0], None, frozenset()))
         engine.context.network.send(peer, messages.FleetRequest(1))
+        engine.context.network.send(peer, RowsSeen(0, 1))
         simulation.loop.run_for(5)
         self._capture_lookahead_frames()
 

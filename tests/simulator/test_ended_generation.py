@@ -2,15 +2,17 @@
 
 import pytest
 
+from parallax_walk.config.privacy import PrivacySettings
 from tests.simulator.scripted import ScriptedSimulation
 
 
-def recover_without_minority(site_count):
+def recover_without_minority(site_count, image_age_s=0, **options):
     """Return a site of the bare majority that recovered, and the cut-off acceptors' side."""
-    simulation = ScriptedSimulation(site_count)
+    simulation = ScriptedSimulation(site_count, **options)
     acceptors = simulation.list_acceptors()
     minority = [*acceptors, *simulation.list_others(acceptors)][: (site_count - 1) // 2]
     backups = simulation.create_backups()
+    simulation.loop.run_for(image_age_s)
     simulation.set_isolated(minority, True)
     simulation.loop.run_for(15)
     simulation.run_recover(waits_for_leases=True)
@@ -39,8 +41,56 @@ def test_wiped_site_does_not_revive_the_generation_that_a_recovery_ended(site_co
     assert count_revived_saves(simulation, site, minority) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a recovery by a bare majority tolerates no disk image")
-def test_disk_image_does_not_revive_the_generation_that_a_recovery_ended():
+def test_image_from_before_the_partition_is_exposed_by_the_neighbors():
+    simulation, site, minority, backups = recover_without_minority(9, image_age_s=10)
+    simulation.restore_sites([site], backups, "block_and_reboot")
+    assert count_revived_saves(simulation, site, minority) == 0
+    assert simulation.get_status(site).counters["restore_detected"] == 1
+    simulation.set_isolated([*minority, site], False)
+    simulation.wait_for_saves(20)
+    assert {simulation.get_status(item).generation for item in simulation.sites} == {1}
+
+
+def test_rebooted_site_still_completes_a_bare_majority():
+    simulation = ScriptedSimulation(9)
+    acceptors = simulation.list_acceptors()
+    site, other = simulation.list_others(acceptors)
+    simulation.loop.run_for(10)
+    simulation.cut_power([site, other, *acceptors[4:]])
+    simulation.loop.run_for(60)
+    simulation.start_site(site)
+    simulation.expect_resumption()
+    assert not simulation.event_counts["restore_detected"]
+
+
+def test_saves_of_a_revived_generation_are_kept_and_raise_the_alarm(monkeypatch):
+    # With privacy, the checker would raise because the image has also forgotten its spending.
+    privacy = PrivacySettings(enabled=False)
+    simulation, site, minority, backups = recover_without_minority(9, privacy=privacy)
+    revived_sites, loop = [*minority, site], simulation.loop
+    simulation.restore_sites([site], backups, "block_and_reboot")
+    # The checker would raise at the first read of the earlier generation.
+    monkeypatch.setattr(simulation, "send_read", lambda *_: None)
+    loop.run_for(10)
+    assert count_revived_saves(simulation, site, minority)
+    states = [simulation.hosts[item].engine.replica.state for item in revived_sites]
+    simulation.set_isolated(revived_sites, False)
+    loop.run_for(20)
+    for item, state in zip(revived_sites, states, strict=True):
+        status, engine = simulation.get_status(item), simulation.hosts[item].engine
+        assert (status.has_fork, status.has_dropped_saves, status.generation) == (True, True, 0)
+        assert status.step >= state.witnessed.step
+        assert engine.weights.has_file(engine.replica.state.witnessed.published.weights_hash)
+    # The runbook empties those sites, which leaves less than a majority with its state.
+    simulation.wipe_sites(revived_sites)
+    simulation.start_sites(revived_sites)
+    loop.run_for(15)
+    simulation.run_recover(waits_for_leases=True)
+    simulation.wait_for_saves(3)
+
+
+@pytest.mark.xfail(strict=True, reason="no site knows of a write that such an image lacks")
+def test_image_from_the_partition_does_not_revive_the_generation_that_a_recovery_ended():
     simulation, site, minority, backups = recover_without_minority(17)
     simulation.restore_sites([site], backups, "block_and_reboot")
     assert count_revived_saves(simulation, site, minority) == 0

@@ -22,8 +22,8 @@ class MinorityView:
         return getattr(self._simulation, name)
 
 
-@pytest.mark.parametrize("are_stopped", [True, pytest.param(False, marks=STATEMENT_BUG)])
-def test_only_one_generation_saves_after_a_recovery_by_a_minority(monkeypatch, are_stopped):
+def recover_by_minority(monkeypatch, are_stopped):
+    """Return the simulation, the absent sites, and the sites that saved after the recovery."""
     simulation = ScriptedSimulation(7)
     loop, absent_sites = simulation.loop, simulation.sites[3:]
     # The checker would raise at the first read of the other model.
@@ -50,4 +50,23 @@ def test_only_one_generation_saves_after_a_recovery_by_a_minority(monkeypatch, a
     simulation.listeners.append(record_save)
     assert loop.run_until(lambda: saving_sites >= {0, 1, 2}, 30)
     loop.run_for(5)
+    return simulation, absent_sites, saving_sites
+
+
+@pytest.mark.parametrize("are_stopped", [True, pytest.param(False, marks=STATEMENT_BUG)])
+def test_only_one_generation_saves_after_a_recovery_by_a_minority(monkeypatch, are_stopped):
+    _, absent_sites, saving_sites = recover_by_minority(monkeypatch, are_stopped)
     check_known_bug(saving_sites.isdisjoint(absent_sites), saving_sites)
+
+
+def test_sites_that_were_only_cut_off_keep_their_saves_and_raise_the_alarm(monkeypatch):
+    simulation, absent_sites, _ = recover_by_minority(monkeypatch, are_stopped=False)
+    step = min(simulation.get_status(site).step for site in absent_sites)
+    # A real site gets it over a refused link, which the simulator lacks.
+    simulation.install_newest_manifest(absent_sites[0])
+    simulation.loop.run_for(5)
+    for site in absent_sites:
+        status, engine = simulation.get_status(site), simulation.hosts[site].engine
+        assert (status.has_fork, status.has_dropped_saves, status.generation) == (True, True, 0)
+        assert status.step >= step
+        assert engine.weights.has_file(engine.replica.state.witnessed.published.weights_hash)

@@ -27,9 +27,20 @@ def get_lossy_generation(manifest: Manifest) -> int:
     return max(generations, default=0)
 
 
-def drops_saves_unannounced(manifest: Manifest, witnessed: Record) -> bool:
-    """Return whether a recovery abandons `witnessed`, and none since has declared a loss."""
-    if manifest.conflicting_recoveries or get_lossy_generation(manifest) > witnessed.generation:
+def drops_saves_unannounced(manifest: Manifest, witnessed: Record, site: int) -> bool:
+    """Return whether a recovery abandons the `witnessed` record of `site` beyond its declared loss.
+
+    A declared loss covers no step after the last that the recovery knew to be saved. Nor does it
+    cover a removed site, which may have gone on although it was stated to be stopped.
+    """
+    if manifest.conflicting_recoveries or manifest.recovery is None:
+        return False
+    record = manifest.recovery.record
+    last_steps = dict(record.recovery.last_saved_steps if record.recovery else ())
+    is_covered = witnessed.step <= last_steps.get(witnessed.generation, witnessed.step)
+    if manifest.sites[site].removed and witnessed.weights_hash != record.weights_hash:
+        is_covered = False
+    if is_covered and get_lossy_generation(manifest) > witnessed.generation:
         return False
     return witnessed.total_update_count > 0 and any(
         generation > witnessed.generation and slot <= witnessed.slot

@@ -147,12 +147,12 @@ class ManifestKeeper:
         """A site that keeps dropped saves sees the recovery as fenced, and never as started."""
         context, witnessed = self._context, self._replica.state.witnessed
         alarm = None
-        if drops_saves_unannounced(manifest, witnessed):
+        if drops_saves_unannounced(manifest, witnessed, context.site):
             # A pending recovery may replace one that never ran, and needs this site's answer.
             if manifest.generation == manifest.started_generation:
                 alarm = (
                     f"this site holds saved updates up to step {witnessed.step}, which a recovery "
-                    "has dropped without declaring a loss; it keeps them, and takes no part in the "
+                    "has dropped without knowing of them; it keeps them, and takes no part in the "
                     'walk; see "A recovery dropped saved updates" in docs/recovery.md'
                 )
             manifest = msgspec.structs.replace(

@@ -27,6 +27,7 @@ from parallax_walk.engine.consensus.recovery import RecoveryPlanner
 from parallax_walk.engine.consensus.regenerator import Regenerator
 from parallax_walk.engine.consensus.replacer import Replacer
 from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.consensus.rollback_evidence import RollbackEvidence
 from parallax_walk.engine.consensus.surveys import Surveys
 from parallax_walk.engine.consensus.vote_delay import list_slow_required_sites
 from parallax_walk.engine.consensus.watchdog import Watchdog
@@ -111,6 +112,8 @@ class SiteEngine:
         self._surveys = Surveys(context, replica)
         self.notices = notices = Notices(context, replica)
         self._fork_checks = ForkChecks(context, replica, neighbors)
+        # Each gets a neighbor whose link has come up, before anything else is sent to it.
+        self.link_listeners = [RollbackEvidence(context, replica).send_to_neighbor]
         create_search = partial(WeightSearch, context, self._surveys, notices, rebuilder)
         self._replacer = Replacer(context, replica, weights, calls, notices, create_search())
         self.reservations = reservations = Reservations(context, replica, neighbors)
@@ -208,6 +211,8 @@ class SiteEngine:
         self._calls.reset_link(neighbor)
         if is_up:
             self.neighbors.statuses[neighbor] = None
+            for listener in self.link_listeners:
+                listener(neighbor)
         else:
             self.neighbors.statuses.pop(neighbor, None)
         self._link_state.advertise(neighbors=tuple(self.neighbors.list_live()))

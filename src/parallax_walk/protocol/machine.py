@@ -141,5 +141,7 @@ def _receive_message(
             learning.receive_fork_proof(ready, environment, message.fork)
         case messages.AncestryReply():
             startup.receive_ancestry(ready, environment, message)
+        case messages.RowsSeen():
+            startup.receive_rows_seen(ready, message)
         case _:
             assert_never(message)

@@ -124,6 +124,13 @@ def create_witness_result(election_id: int, rank: Rank) -> Witnessed:
     return Witnessed(election_id, rank, zlib.crc32(msgspec.msgpack.encode((election_id, rank))))
 
 
+class RowsSeen(Message, frozen=True, tag=67):
+    """The recipient once reported that its disk had the witnessed ledger up to this record."""
+
+    generation: int
+    slot: int
+
+
 class ConfirmationRequest(Message, frozen=True, tag=63):
     """Asks for a round that begins after `requested_at`, a time on the sender's clock."""
 
@@ -211,4 +218,5 @@ ProtocolMessage = (
     | Confirmation
     | BackupSummary
     | BackupsRevoked
+    | RowsSeen
 )

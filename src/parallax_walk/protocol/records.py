@@ -141,6 +141,9 @@ class RecoveryDetails(Extensible, frozen=True):
     dropped_order_serial: int = 0
     # The generation of the newest earlier recovery by a release before 0.5.0, or 0.
     legacy_generation: int = 0
+    # Ended generations that absent acceptors could revive, each with a step beyond which it had
+    # saved nothing when it ended. Oldest first.
+    last_saved_steps: tuple[tuple[int, int], ...] = ()
 
 
 class Header(Extensible, frozen=True):

@@ -10,6 +10,7 @@ from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.inventory import WeightLabel, create_label, merge_labels
 from parallax_walk.protocol.quorums import (
+    can_committee_admit,
     has_replacement_quorum,
     has_witness_quorum,
     is_committee_always_fenced,
@@ -38,6 +39,7 @@ from parallax_walk.protocol.versions import Review, Version, record_rollback, st
 
 # The details of a recovery before which no history had to be chosen.
 NO_CHOICES = RecoveryDetails(0, (), None)
+MAX_SAVED_STEP_COUNT = 16
 
 
 def select_recovered_chain(
@@ -349,3 +351,30 @@ def may_have_unfenced_quorum(
             for committee in committees
         )
     )
+
+
+def record_last_saved_step(
+    choices: RecoveryDetails,
+    state: ReplicaState,
+    newest: Chain,
+    reports: Mapping[int, SiteReport],
+    manifest_list: MemberList,
+) -> RecoveryDetails:
+    """Return `choices` with the last step that the generation of `newest` can have saved.
+
+    It is stated only if unnoticed disk images among `reports` could complete a witness quorum of
+    the absent sites. A later save then shows that they did. See journal/ended-generations.md.
+    """
+    anchor = newest.anchor
+    memberships = list_memberships(anchor, manifest_list)
+    if (
+        state.fork is not None
+        or anchor.precedes_witnessing
+        or not has_witness_quorum(memberships, list_intact_sites(reports))
+        or has_replacement_quorum(memberships, reports.keys())
+        or can_committee_admit(memberships, is_restored=True)
+        or not may_have_unfenced_quorum(state, newest, reports, manifest_list)
+    ):
+        return choices
+    steps = (*choices.last_saved_steps, (anchor.generation, anchor.step))
+    return replace(choices, last_saved_steps=steps[-MAX_SAVED_STEP_COUNT:])

@@ -20,7 +20,7 @@ from parallax_walk.protocol.learning import (
     is_descent_hidden,
     record_fork,
 )
-from parallax_walk.protocol.messages import AncestryReply
+from parallax_walk.protocol.messages import AncestryReply, RowsSeen
 from parallax_walk.protocol.outputs import AdvertiseVoter, Ready, RequestAncestry
 from parallax_walk.protocol.quorums import can_committee_admit, list_voting_memberships
 from parallax_walk.protocol.records import Record
@@ -78,6 +78,18 @@ def receive_ancestry(ready: Ready, environment: Environment, reply: AncestryRepl
         record_fork(ready, Fork(own_row, get_row(committed), reply.election_id))
     elif reply.slot == witnessed.slot and state.unconfirmed_hash != state.anchor.hash:
         ready.update_state(unconfirmed_hash=state.anchor.hash)
+
+
+def receive_rows_seen(ready: Ready, message: RowsSeen) -> None:
+    """Count the disk as restored if it lacked, at this start, what an earlier process had stored.
+
+    No generation abandons a witnessed row, and rows are stored together with their anchor.
+    """
+    state, (generation, slot) = ready.state, ready.state.start_position
+    has_gone_back = generation <= message.generation and slot < message.slot
+    if has_gone_back and not (state.has_rejoined or state.identity.has_lost_state):
+        identity = Identity(state.identity.voter_id, has_lost_state=True, is_restored=True)
+        ready.update_state(identity=identity)
 
 
 def finish_rejoin(ready: Ready, environment: Environment) -> None:

@@ -24,6 +24,7 @@ from parallax_walk.protocol.records import (
     Committee,
     Entry,
     Holder,
+    Position,
     Rank,
     Record,
     Signature,
@@ -119,6 +120,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
     min_generation: int
 
     # Starting
+    # That of the anchor on the disk when this process started.
+    start_position: Position = (0, 0)
     is_caught_up: bool = False
     # The hash of an anchor that the ledger of a site ahead neither extended nor contradicted.
     unconfirmed_hash: bytes | None = None
@@ -225,7 +228,7 @@ def create_state(
     state = ReplicaState(
         holder, acceptor, witness, identity, authored, fork, committed, accepted, {}, min_generation
     )
-    state = observe_proposal(state, accepted)
+    state = observe_proposal(replace(state, start_position=committed.anchor.position), accepted)
     return state if authored is None else observe_proposal(state, authored)
 
 

@@ -54,6 +54,7 @@ from parallax_walk.protocol.recovery import (
     is_order_obsolete,
     list_intact_sites,
     may_have_unfenced_quorum,
+    record_last_saved_step,
     select_recovered_chain,
 )
 from parallax_walk.protocol.reports import SiteReport
@@ -429,6 +430,8 @@ class RecoveryPlanner:
         steps += (report.latest.chain.tail.step for report in reports.values())
         steps += (history.entry.record.step for history in manifest.recovery_histories)
         known_step = max(newest.tail.step, *steps)
+        if not manifest.conflicting_recoveries:
+            choices = record_last_saved_step(choices, state, newest, reports, context.member_list)
         entry = create_recovery_entry(
             point,
             versions,

@@ -236,7 +236,7 @@ class Replica:
     def _report_changes(self, old: ReplicaState, ready: Ready) -> None:
         context, state = self._context, ready.state
         if state.identity is not old.identity and state.identity.has_lost_state:
-            cause = "a certificate has a vote of this site that its disk lacks"
+            cause = "another site knows of a vote or ledger row of this site that its disk lacks"
             context.log_event(events.RestoreDetected(self.anchor.slot, cause))
         if state.fork is not old.fork:
             self._log_fork()

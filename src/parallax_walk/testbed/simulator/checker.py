@@ -183,11 +183,24 @@ class Checker:
 
     def _check_fork(self, host: SimulatedHost) -> None:
         fork = host.engine.replica.state.fork
-        assert fork is not None
+        if fork is None:
+            self._check_dropped_saves(host)
+            return
         older, newer = sorted((fork.own_row.record, fork.other_row.record), key=lambda r: r.slot)
         is_single = newer.generation not in self._forked_generations
         if is_single or self.history.is_ancestor(older, newer):
             raise ViolationError(f"P4: site {host.site} reports a fork, and there is none")
+
+    def _check_dropped_saves(self, host: SimulatedHost) -> None:
+        """A site may keep what a recovery dropped only after its removal, or after a rollback."""
+        record, simulation = host.engine.replica.state.witnessed, self._simulation
+        has_cause = simulation.manifest.sites[host.site].removed or any(
+            machine.damages for machine in simulation.machines
+        )
+        if self.history.newest.has_retained(record) or not has_cause:
+            raise ViolationError(
+                f"P2: site {host.site} reports dropped saves in slot {record.slot}"
+            )
 
     def check_commit(self, site: int, records: Sequence[Record]) -> None:
         last = records[-1]
