@@ -15,19 +15,20 @@ class CheckpointMeter:
         # The newest event of each name at each site, and the time at which each step was proposed.
         self._latest, self._step_times, self._proposed_at = defaultdict(dict), {}, 0.0
         world.listeners.append(self._record_event)
-        send_checkpoint = Delivery.send_checkpoint
+        send_weights = Delivery._send_weights
 
         def record_checkpoint(delivery, base_hash, delta):
             site_count, anchor = len(delivery._sites), delivery._record
-            send_checkpoint(delivery, base_hash, delta)
+            send_weights(delivery, base_hash, delta)
             versions = anchor.published, anchor.staged, world.manifest.genesis
             is_version = base_hash in (item.weights_hash for item in versions)
             base = "version" if is_version else "checkpoint" if base_hash else "no base"
+            base = "prefetch" if delivery.is_urgent else base
             limit = next(item for item in SITE_COUNT_LIMITS if site_count <= item)
             link_count = len({site for path in delivery._paths.values() for site in path})
             self.checkpoints[base, limit].append((site_count, link_count, scale * len(delta)))
 
-        Delivery.send_checkpoint = record_checkpoint
+        Delivery._send_weights = record_checkpoint
         self.reset_counts()
 
     def reset_counts(self):

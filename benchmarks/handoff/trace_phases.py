@@ -32,7 +32,6 @@ SAMPLE_INTERVAL_S, LONG_JOB_S = 2.0, 0.1
 JOB_UNITS = "job_queued_s", "job_s", "job_cpu_s", "job_run_queue_s"
 # The phase that a site enters when the function is called.
 PHASES_BY_FUNCTION = {
-    "engine.checkpoints.start_weights:StartWeights._decode_checkpoint": "received",
     "node.trainer:WorkerTrainer.start_visit": "started",
     "workers.trainer_client:TrainerClient.start_visit": "training",
     "node.trainer:PrivateVisit.finish_visit": "trained",
@@ -96,6 +95,7 @@ class PhaseTracer:
             "engine.consensus.holder_role:HolderRole._awaits_witnesses": self._check_witnesses,
             "engine.consensus.replica:Replica._report_changes": self._report_changes,
             "engine.checkpoints.start_weights:StartWeights._send_request": self._send_request,
+            "engine.checkpoints.start_weights:StartWeights._decode_checkpoint": self._decode,
             "engine.checkpoints.distributor:Distributor._answer_due_requests": self._answer,
             "engine.checkpoints.delivery:Delivery.send_checkpoint": self._send_checkpoint,
             "engine.visits.lookahead:Lookahead._stage_result": self._stage_result,
@@ -215,6 +215,12 @@ class PhaseTracer:
         if (attempt := start_weights._attempt) and attempt.request_id != self._request_id:
             self._request_id = attempt.request_id
             self._add_phase("requested")
+
+    def _decode(self, function, start_weights, attempt, key):
+        """Leave out a prefetch, which has no notice. A checkpoint's notice precedes its chunks."""
+        if attempt.target or attempt.timing.tail_distance is not None:
+            self._add_phase("received")
+        function(start_weights, attempt, key)
 
     def _answer(self, function, distributor, schedule):
         waiting, known_ids = distributor._waiting, self._due_ids

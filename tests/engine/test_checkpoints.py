@@ -319,9 +319,9 @@ def test_overdue_retries_of_a_cohort_share_one_checkpoint(monkeypatch, no_tail):
     sites = [site for site in simulation.hosts if site not in acceptors][:4]
     send_deltas = source._send_deltas
 
-    def record_deltas(checkpoint, requests, schedule):
-        counts.append(sum(request.request_id == -1 for request in requests.values()))
-        send_deltas(checkpoint, requests, schedule)
+    def record_deltas(checkpoint, items, *arguments, **keywords):
+        counts.append(sum(item.request.request_id == -1 for item in items.values()))
+        send_deltas(checkpoint, items, *arguments, **keywords)
 
     source._send_deltas = record_deltas
     for site in sites:

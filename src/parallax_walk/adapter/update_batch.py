@@ -53,12 +53,15 @@ class UpdateSum:
 
     def _set_parent(self, parent: Weights) -> None:
         self._parent = parent
-        self._sums: IntegerArray = np.zeros(parent.parameter_count, np.int16)
+        # Allocated with the first update, so that the constructor may run on the event loop.
+        self._sums: IntegerArray = np.zeros(0, np.int16)
         self._is_changed = np.zeros(count_blocks(parent.parameter_count), bool)
         self._bound = 0
 
     def _add_update(self, update: Update) -> None:
         assert update.block_indices is not None
+        if not self._sums.size:
+            self._sums = np.zeros(self._parent.parameter_count, np.int16)
         self._bound += get_delta_bound(update)
         if self._bound >= 2**15:
             self._sums = self._sums.astype(np.int64, copy=False)

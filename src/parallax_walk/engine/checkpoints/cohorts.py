@@ -14,6 +14,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.lag import may_lack_log
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.protocol.records import Record, compute_hash
+from parallax_walk.walk.link_rates import get_fastest_rate
 from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE, get_slowdown
 from parallax_walk.walk.state import get_data_position
 
@@ -43,6 +44,15 @@ MAX_SMALL_BASE_SIZE, MIN_VERSION_ROUND_COUNT = 16 << 20, 8
 # The variance of a checkpoint's rounding error, as a share of that of the updates which it lacks in
 # its turn. A share of 1 did no measurable harm to learning, and 4 cost a fifth more visits.
 ROUNDING_VARIANCE_SHARE = 0.5
+# A cohort gets a prefetch only while the depth limits the rate: the time between updates is at most
+# the first multiple of the planned one, and a turnaround at least the second multiple of a visit.
+MAX_PREFETCH_INTERVAL_RATIO, MIN_PREFETCH_TURNAROUND_RATIO = 2.0, 1.5
+# Its slowest download must take this share of a turnaround, and counts for at most the second.
+MIN_PREFETCH_DOWNLOAD_SHARE, MAX_PREFETCH_DOWNLOAD_SHARE = 0.1, 0.5
+# One checkpoint for each cohort may take at most this share of the links that cohorts share.
+MAX_PREFETCH_LINK_SHARE = 0.4
+# Time to decode the prefetch, and for the token's bursts.
+PREFETCH_MARGIN_S = 0.2
 
 
 def plan_timing(context: Context, schedule: Schedule, requested: Timing | None = None) -> Timing:
@@ -100,6 +110,40 @@ def _get_max_distance(schedule: Schedule, slowdown: float, size: int) -> int:
         needed_s = TURNAROUND_MARGIN * slowdown * schedule.turnaround_s
         distance = min(distance, round(needed_s / interval_s) + size // 2)
     return distance
+
+
+def plan_prefetch_lead(
+    context: Context, schedule: Schedule, sites: list[int], cohort_size: int
+) -> float:
+    """Return how many turns before their checkpoint `sites` get a prefetch, or 0 for none.
+
+    It takes most of the download out of the turnaround, and adds about half to the bytes. See
+    journal/checkpoint-prefetch.md.
+    """
+    interval_s, turnaround_s = measure_interval_s(schedule.record), schedule.turnaround_s
+    if not (
+        context.manifest.training.privacy.enabled
+        and schedule.depth > MAX_TAIL_DEPTH
+        and 0 < interval_s <= MAX_PREFETCH_INTERVAL_RATIO * schedule.interval_s
+        and turnaround_s >= MIN_PREFETCH_TURNAROUND_RATIO * schedule.record.typical_visit_ms / 1000
+    ):
+        return 0.0
+    get_rate, edges = context.network.get_path_rate, context.topology.static_view.edges
+    size, rates = CHECKPOINT_SIZE_SHARE * context.snapshot_size, {x: get_rate(x) for x in sites}
+    # A path that is much slower than the site's own links is shared with other cohorts.
+    shared_rate = min(
+        get_rate(context.site),
+        max(rates.values()),
+        *(rates[x] for x in sites if SLOW_SOURCE_RATIO * rates[x] <= get_fastest_rate(edges[x])),
+    )
+    download_s = size / min(rates.values())
+    if (
+        download_s < MIN_PREFETCH_DOWNLOAD_SHARE * turnaround_s
+        or size / shared_rate > MAX_PREFETCH_LINK_SHARE * cohort_size * interval_s
+    ):
+        return 0.0
+    lead_s = PREFETCH_MARGIN_S + min(download_s, MAX_PREFETCH_DOWNLOAD_SHARE * turnaround_s)
+    return lead_s / interval_s
 
 
 def measure_interval_s(record: Record) -> float:

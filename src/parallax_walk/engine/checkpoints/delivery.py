@@ -23,6 +23,7 @@ from parallax_walk.walk.link_rates import SiteEdges
 
 # Commits wait for the diffs on their way to the acceptors, and checkpoints wait for commits.
 DELIVERY_PRIORITY = ACCEPTOR_PRIORITY + 1
+PREFETCH_PRIORITY = DELIVERY_PRIORITY + 1
 # Each chunk costs CPU time on every link of the tree, and its own duration at every relay.
 DELTA_CHUNK_SIZE = 192 << 10
 # A tail ends after this long, as when the walk has stopped. Its sites then ask again.
@@ -61,7 +62,9 @@ class Delivery:
                 self._sites[site] = timing.tail_distance, schedule.record.step + turn_count
         self._paths: dict[int, Path] = {}
         self._edges = context.topology.get_view().edges
-        self._is_busy = True
+        self._is_busy, self._priority = True, DELIVERY_PRIORITY
+        # Whether the checkpoint takes a faster tree, which has about a sixth more links.
+        self.is_urgent = False
         self._expires_at = context.get_time() + MAX_TAIL_DURATION_S
 
     @property
@@ -78,15 +81,14 @@ class Delivery:
         return _get_path_rate(edges, path) < rate / MAX_PATH_SLOWDOWN
 
     def send_checkpoint(self, base_hash: bytes | None, delta: bytes | ParallaxError) -> None:
-        if isinstance(delta, ParallaxError):
-            self._sites.clear()
-            return
-        self._plan_paths(len(delta))
-        self._send_delta(True, self._weights_hash, base_hash, delta)
-        link_count = len({site for path in self._paths.values() for site in path})
-        sizes = len(self._sites), len(delta), link_count, self._grid_multiple
-        self._context.log_event(CheckpointSent(self._record.step, *sizes))
+        self._send_weights(base_hash, delta)
         self.start_tail()
+
+    def send_prefetch(self, base_hash: bytes | None, delta: bytes | ParallaxError) -> None:
+        """Send the checkpoint without a notice, so that the sites wait for a newer one."""
+        self._priority = PREFETCH_PRIORITY
+        self._send_weights(base_hash, delta)
+        self._sites.clear()
 
     def start_tail(self) -> None:
         """Call this once the sites have been sent the checkpoint."""
@@ -114,6 +116,16 @@ class Delivery:
             # The weights at hand are older than planned, but better than none.
             self._send_notice(list(self._sites))
 
+    def _send_weights(self, base_hash: bytes | None, delta: bytes | ParallaxError) -> None:
+        if isinstance(delta, ParallaxError):
+            self._sites.clear()
+            return
+        self._plan_paths(len(delta))
+        self._send_delta(True, self._weights_hash, base_hash, delta)
+        link_count = len({site for path in self._paths.values() for site in path})
+        sizes = len(self._sites), len(delta), link_count, self._grid_multiple
+        self._context.log_event(CheckpointSent(self._record.step, *sizes))
+
     def _is_logged(self, record: Record) -> bool:
         weights_hash = record.weights_hash
         return weights_hash == self._record.weights_hash or self._weights.is_stored(weights_hash)
@@ -140,7 +152,7 @@ class Delivery:
     def _plan_paths(self, size: int) -> None:
         context, view = self._context, self._context.topology.get_view()
         slow_s = size / context.network.slowest_bytes_per_s
-        paths = plan_bulk_paths(view, context.site, self._sites, size, slow_s)
+        paths = plan_bulk_paths(view, context.site, self._sites, size, slow_s, self.is_urgent)
         self._paths, self._edges = {path[-1]: path for path in paths}, view.edges
 
     def _send_delta(
@@ -169,7 +181,7 @@ class Delivery:
 
     def _create_tree(self, sites: Container[int]) -> list[Branch]:
         paths = (path for site, path in self._paths.items() if site in sites)
-        return create_tree((path, DELIVERY_PRIORITY) for path in paths)
+        return create_tree((path, self._priority) for path in paths)
 
 
 def _get_path_rate(edges: SiteEdges, path: Path) -> float:

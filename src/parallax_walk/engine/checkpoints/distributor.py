@@ -1,11 +1,8 @@
 """An acceptor's answers to the sites whose turns are near. Nothing here can affect safety."""
 
-from collections import defaultdict
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Collection
 from functools import partial
 from operator import attrgetter
-from statistics import fmean
 
 from parallax_walk.adapter.codec import encode_weights, round_weights
 from parallax_walk.adapter.weights import Weights
@@ -18,6 +15,7 @@ from parallax_walk.engine.checkpoints.cohorts import (
 from parallax_walk.engine.checkpoints.delivery import Delivery
 from parallax_walk.engine.checkpoints.logged_weights import Checkpoint, LoggedWeights
 from parallax_walk.engine.checkpoints.messages import CheckpointRequest, PathLost
+from parallax_walk.engine.checkpoints.waiting import WaitingRequest, mark_due_requests
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import DiffLog
 from parallax_walk.engine.replica_view import ReplicaView
@@ -25,7 +23,6 @@ from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
-from parallax_walk.protocol.forks import is_ancestor
 from parallax_walk.protocol.messages import Commit
 from parallax_walk.protocol.records import Record
 
@@ -39,16 +36,6 @@ PATH_WATCH_S = 60.0
 BASE_BUDGET_BYTES = 256 << 20
 # A base whose sites have not asked again after this many rounds is no longer theirs.
 BASE_LIFETIME_ROUND_COUNT = 1.25
-
-
-@dataclass(slots=True)
-class _Waiting:
-    request: CheckpointRequest
-    expires_at: float
-    # The head of the log when the request fell due.
-    due_at: Record | None = None
-    # A held request is answered only together with another.
-    is_held: bool = True
 
 
 class Distributor:
@@ -68,12 +55,12 @@ class Distributor:
         self._diff_log = diff_log
         self._receive_own = receive_own
         self._logged = LoggedWeights(context, replica, weights, diff_log)
-        self._waiting: dict[int, _Waiting] = {}
+        self._waiting: dict[int, WaitingRequest] = {}
         # The id of each site's last answered request.
         self._answered_ids: dict[int, int] = {}
         self._deliveries: list[Delivery] = []
-        # The delivery of each of those requests, until its paths need no more watching.
-        self._watched: dict[int, tuple[Delivery, float]] = {}
+        # Each site's last delivery and its request's id, until the paths need no more watching.
+        self._watched: dict[int, tuple[Delivery, int, float]] = {}
         self._watched_edges: object = None
         # Earlier checkpoints and versions by hash, each with the slot at which it expires.
         self._bases: dict[bytes, tuple[Weights, int]] = {}
@@ -95,8 +82,11 @@ class Distributor:
             self._schedule = Schedule(self._context, chain.entries[-1])
         if self._examined != (self._schedule, (head := self._logged.find_head()).slot):
             self._examined = self._schedule, head.slot
-            self._mark_due_requests(self._schedule, head)
+            now = self._context.get_time()
+            self._waiting = {site: x for site, x in self._waiting.items() if x.expires_at > now}
+            mark_due_requests(self._context, self._waiting, self._schedule, head)
         self._answer_due_requests(self._schedule)
+        self._send_due_prefetches(self._schedule)
         if self._waiting:
             self._logged.extend_sum(head)
         for delivery in self._deliveries:
@@ -109,23 +99,26 @@ class Distributor:
         if edges is self._watched_edges:
             return
         self._watched_edges = edges
-        for site, (delivery, expires_at) in list(self._watched.items()):
+        for site, (delivery, request_id, expires_at) in list(self._watched.items()):
             if delivery.is_finished and context.get_time() > expires_at:
                 del self._watched[site]
             elif delivery.has_lost_path(site, edges):
                 del self._watched[site]
                 delivery.remove_site(site)
-                context.network.send(site, PathLost(self._answered_ids[site]))
+                context.network.send(site, PathLost(request_id))
 
     def _receive_request(self, origin: int, request: CheckpointRequest) -> None:
         if self._answered_ids.get(origin) == request.request_id:
             return
-        for delivery in self._deliveries:
-            delivery.remove_site(origin)
-        old = self._waiting.get(origin)
-        due_at = old.due_at if old and old.request.request_id == request.request_id else None
         expires_at = self._context.get_time() + REQUEST_LIFETIME_S
-        self._waiting[origin] = item = _Waiting(request, expires_at, due_at)
+        item = self._waiting.get(origin)
+        if item is not None and item.request.request_id == request.request_id:
+            item.request, item.expires_at = request, expires_at
+        else:
+            for delivery in self._deliveries:
+                delivery.remove_site(origin)
+            self._waiting[origin] = item = WaitingRequest(request, expires_at)
+            item.may_prefetch = request.accepts_prefetch and origin != self._context.site
         if request.is_retry:
             self._context.host.clock.call_later(
                 RETRY_GATHERING_S, partial(self._admit_request, item)
@@ -133,97 +126,118 @@ class Distributor:
         else:
             self._admit_request(item)
 
-    def _admit_request(self, item: _Waiting) -> None:
+    def _admit_request(self, item: WaitingRequest) -> None:
         item.is_held, self._examined = False, None
         self._context.request_poll()
 
-    def _mark_due_requests(self, schedule: Schedule, head: Record) -> None:
-        """A cohort is due when its sites are on average, or when one of them is far beyond."""
-        now, tail_slot = self._context.get_time(), schedule.record.slot
-        self._waiting = {
-            site: item for site, item in self._waiting.items() if item.expires_at > now
-        }
-        cohorts: dict[tuple[int, int], list[tuple[_Waiting, int]]] = defaultdict(list)
-        for site, item in self._waiting.items():
-            timing, distance = item.request.timing, schedule.get_distance(site)
-            if item.due_at and not is_ancestor(item.due_at, schedule.record):
-                item.due_at = None
-            if item.due_at or distance is None or tail_slot < item.request.known_slot:
-                continue
-            # The turns from the head to the record whose weights would suit the site.
-            remaining = distance + tail_slot - head.slot - timing.checkpoint_distance
-            # A site that should have started does not wait for the rest of its cohort.
-            if distance + tail_slot - head.slot <= (timing.tail_distance or 0):
-                remaining = min(remaining, -timing.cohort_size)
-            cohorts[timing.cohort, timing.cohort_size].append((item, remaining))
-        for (_, size), members in cohorts.items():
-            members = [member for member in members if member[1] < size]
-            counts = [remaining for _, remaining in members]
-            is_admitted = not all(item.is_held for item, _ in members)
-            if is_admitted and (fmean(counts) <= 0 or min(counts) <= -size):
-                for item, _ in members:
-                    item.due_at = head
-
     def _answer_due_requests(self, schedule: Schedule) -> None:
         due = {site: item.due_at for site, item in self._waiting.items() if item.due_at}
-        if not due:
+        if (checkpoint := self._require_checkpoint(due)) is None:
             return
-        if (checkpoint := self._logged.require(min(due.values(), key=attrgetter("slot")))) is None:
-            return
-        context, requests = self._context, {}
+        context, items = self._context, {}
         for site, record in due.items():
             if record.slot > checkpoint.record.slot:
                 continue
-            request = self._waiting.pop(site).request
-            self._answered_ids[site] = request.request_id
+            item = self._waiting.pop(site)
+            self._answered_ids[site] = item.request.request_id
             if site == context.site:
                 self._receive_own(checkpoint.weights)
-                self._create_delivery(checkpoint, {site: request}, schedule).start_tail()
+                self._create_delivery(checkpoint, {site: item.request}, schedule).start_tail()
             else:
-                requests[site] = request
-        if not requests:
+                items[site] = item
+        if not items:
             return
-        context.network.multicast(requests, Commit(self._replica.committed))
-        norm = self._weights.update_check.mean_square_norm
+        context.network.multicast(items, Commit(self._replica.committed))
+
+        def send_rounded(rounded: Checkpoint) -> None:
+            # A site that has asked again meanwhile gets the answer to its new request.
+            current = {site: items[site] for site in items if site not in self._waiting}
+            self._send_deltas(rounded, current, schedule, is_prefetch=False)
+
+        self._round_checkpoint(checkpoint, items.values(), schedule, send_rounded)
+
+    def _send_due_prefetches(self, schedule: Schedule) -> None:
+        due = {site: x.prefetch_at for site, x in self._waiting.items() if x.prefetch_at}
+        if (checkpoint := self._require_checkpoint(due)) is None:
+            return
+        slot = checkpoint.record.slot
+        items = {site: self._waiting[site] for site, record in due.items() if record.slot <= slot}
+        for item in items.values():
+            item.prefetch_at = None
+
+        def send_rounded(rounded: Checkpoint) -> None:
+            current = {site: x for site, x in items.items() if self._waiting.get(site) is x}
+            self._send_deltas(rounded, current, schedule, is_prefetch=True)
+            for item in current.values():
+                item.prefetch = rounded
+
+        self._round_checkpoint(checkpoint, items.values(), schedule, send_rounded)
+
+    def _require_checkpoint(self, due: dict[int, Record]) -> Checkpoint | None:
+        return self._logged.require(min(due.values(), key=attrgetter("slot"))) if due else None
+
+    def _round_checkpoint(
+        self,
+        checkpoint: Checkpoint,
+        items: Collection[WaitingRequest],
+        schedule: Schedule,
+        callback: Callable[[Checkpoint], None],
+    ) -> None:
+        """After a failure there is no callback, and the sites ask again."""
+        context, norm = self._context, self._weights.update_check.mean_square_norm
         variance = plan_error_variance(context, schedule, norm)
         multiple = choose_grid_multiple(variance, checkpoint.weights.grid_step)
+        # The difference from a prefetch is smallest if both have the same multiple.
+        multiple = min([multiple, *(x.prefetch.grid_multiple for x in items if x.prefetch)])
 
-        def send_rounded(weights: Weights | ParallaxError) -> None:
+        def finish_rounding(weights: Weights | ParallaxError) -> None:
             if isinstance(weights, Weights):
-                # A site that has asked again meanwhile gets the answer to its new request.
-                current = {site: requests[site] for site in requests.keys() - self._waiting.keys()}
-                self._send_deltas(
-                    Checkpoint(checkpoint.record, weights, multiple), current, schedule
-                )
+                callback(Checkpoint(checkpoint.record, weights, multiple))
 
         # The diffs of a tail apply only to exact weights.
-        if multiple == 1 or any(x.timing.tail_distance is not None for x in requests.values()):
-            self._send_deltas(checkpoint, requests, schedule)
+        if multiple == 1 or any(x.request.timing.tail_distance is not None for x in items):
+            callback(checkpoint)
         else:
             context.host.run_compute(
-                partial(round_weights, checkpoint.weights, multiple), send_rounded
+                partial(round_weights, checkpoint.weights, multiple), finish_rounding
             )
 
     def _send_deltas(
-        self, checkpoint: Checkpoint, requests: dict[int, CheckpointRequest], schedule: Schedule
+        self,
+        checkpoint: Checkpoint,
+        items: dict[int, WaitingRequest],
+        schedule: Schedule,
+        is_prefetch: bool,
     ) -> None:
-        bases = {
-            site: [*filter(self._has_base, request.base_hashes), None]
-            for site, request in requests.items()
+        prefetches = {
+            x.prefetch.weights.weights_hash: x.prefetch.weights
+            for x in items.values()
+            if x.prefetch
         }
+        bases = {site: self._list_bases(item) for site, item in items.items()}
         for base_hash, sites in group_by_base(bases).items():
-            group = {site: requests[site] for site in sites}
+            group = {site: items[site].request for site in sites}
             delivery = self._create_delivery(checkpoint, group, schedule)
-            encode_delta = partial(self._encode_delta, delivery, checkpoint)
+            send_delta = delivery.send_prefetch if is_prefetch else delivery.send_checkpoint
+            encode_delta = partial(self._encode_delta, send_delta, checkpoint)
+            if base_hash in prefetches:
+                delivery.is_urgent = True
+                encode_delta(CachedWeights(prefetches[base_hash]))
             # The delta of an earlier group may have evicted this base.
-            if base_hash is None or not self._has_base(base_hash):
+            elif base_hash is None or not self._has_base(base_hash):
                 encode_delta(None)
             elif base_hash in self._bases:
                 encode_delta(CachedWeights(self._bases[base_hash][0]))
             else:
                 self._weights.load(base_hash, encode_delta)
-        if is_base_kept(self._context, checkpoint.record, checkpoint.weights):
+        is_new_base = not all(item.prefetch for item in items.values())
+        if is_new_base and is_base_kept(self._context, checkpoint.record, checkpoint.weights):
             self._keep_base(checkpoint.weights)
+
+    def _list_bases(self, item: WaitingRequest) -> list[bytes | None]:
+        if item.prefetch is not None:
+            return [item.prefetch.weights.weights_hash, None]
+        return [*filter(self._has_base, item.request.base_hashes), None]
 
     def _create_delivery(
         self, checkpoint: Checkpoint, requests: dict[int, CheckpointRequest], schedule: Schedule
@@ -234,21 +248,26 @@ class Distributor:
         )
         self._deliveries.append(delivery)
         expires_at = self._context.get_time() + PATH_WATCH_S
-        self._watched |= dict.fromkeys(requests, (delivery, expires_at))
+        self._watched |= {
+            site: (delivery, request.request_id, expires_at) for site, request in requests.items()
+        }
         return delivery
 
     def _has_base(self, weights_hash: bytes) -> bool:
         return weights_hash in self._bases or self._weights.has_snapshot(weights_hash)
 
     def _encode_delta(
-        self, delivery: Delivery, checkpoint: Checkpoint, base: CachedWeights | ParallaxError | None
+        self,
+        send_delta: Callable[[bytes | None, bytes | ParallaxError], None],
+        checkpoint: Checkpoint,
+        base: CachedWeights | ParallaxError | None,
     ) -> None:
         weights = base.weights if isinstance(base, CachedWeights) else None
         if weights is not None and self._weights.has_snapshot(weights.weights_hash):
             self._keep_base(weights)
         self._context.host.run_compute(
             partial(encode_weights, checkpoint.weights, weights, checkpoint.grid_multiple),
-            partial(delivery.send_checkpoint, weights.weights_hash if weights else None),
+            partial(send_delta, weights.weights_hash if weights else None),
         )
 
     def _keep_base(self, weights: Weights) -> None:

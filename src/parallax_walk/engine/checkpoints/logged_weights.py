@@ -160,26 +160,19 @@ class LoggedWeights:
         running = previous = self._running
         if running is not None and not is_ancestor(running.record, record):
             running = None
-        run_compute, start = self._context.host.run_compute, (running or base).record
-
-        def add_diffs(diffs: list[tuple[bytes, bytes]]) -> UpdateSum:
-            total = running.total if running else UpdateSum(base.weights)
-            total.add_diffs(diff for _, diff in diffs)
-            return total
-
-        def build_weights(diffs: list[tuple[bytes, bytes]]) -> CachedWeights:
-            weights = add_diffs(diffs).get_result()
-            return CachedWeights(
-                verify_weights(weights, b"", base.weights, record.weights_hash).weights
-            )
+        start, total = running or (base.record, UpdateSum(base.weights))
 
         def finish_read(result: list[tuple[bytes, bytes]] | ParallaxError) -> None:
             if isinstance(result, ParallaxError):
                 self._finish_build(record, result)
-            elif needs_result:
-                run_compute(partial(build_weights, result), partial(self._finish_build, record))
+                return
+            run_compute, diffs = self._context.host.run_compute, [diff for _, diff in result]
+            if needs_result:
+                job = partial(_build_weights, total, diffs, base.weights, record.weights_hash)
+                run_compute(job, partial(self._finish_build, record))
             else:
-                run_compute(partial(add_diffs, result), partial(self._finish_addition, record))
+                finish_addition = partial(self._finish_addition, _RunningSum(record, total))
+                run_compute(partial(total.add_diffs, diffs), finish_addition)
 
         self._is_building, self._running = True, None
         if self._diff_log.read_diffs(start.weights_hash, record.weights_hash, finish_read):
@@ -187,11 +180,11 @@ class LoggedWeights:
         self._is_building, self._running = False, previous
         return False
 
-    def _finish_addition(self, record: Record, result: UpdateSum | ParallaxError) -> None:
-        if isinstance(result, ParallaxError):
-            self._finish_build(record, result)
+    def _finish_addition(self, running: _RunningSum, error: ParallaxError | None) -> None:
+        if error is not None:
+            self._finish_build(running.record, error)
             return
-        self._is_building, self._running = False, _RunningSum(record, result)
+        self._is_building, self._running = False, running
         if self._is_awaited:
             self._context.request_poll()
 
@@ -211,3 +204,10 @@ class LoggedWeights:
         if self._diff_log.is_checkpoint_due:
             self._unstored = self._unstored or self._checkpoint
             self._store_snapshot(self._unstored)
+
+
+def _build_weights(
+    total: UpdateSum, diffs: list[bytes], base: Weights, weights_hash: bytes
+) -> CachedWeights:
+    total.add_diffs(diffs)
+    return CachedWeights(verify_weights(total.get_result(), b"", base, weights_hash).weights)

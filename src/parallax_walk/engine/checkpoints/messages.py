@@ -34,10 +34,15 @@ class CheckpointRequest(Message, frozen=True, tag=85):
     base_hashes: list[bytes]
     # An earlier request for this turn has failed.
     is_retry: bool = False
+    # The sender can take two checkpoints in a row. See `DeltaChunk`.
+    accepts_prefetch: bool = False
 
 
 class DeltaChunk(Message, frozen=True, tag=86):
-    """Part of a checkpoint, or else of a diff of the tail that follows it."""
+    """Part of a checkpoint, or else of a diff of the tail that follows it.
+
+    A checkpoint without a `StartNotice` is a *prefetch*: the base of the one that follows it.
+    """
 
     is_checkpoint: bool
     weights_hash: bytes

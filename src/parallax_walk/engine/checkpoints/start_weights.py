@@ -75,6 +75,8 @@ class _Attempt:
     known: Record
     progress_at: float
     sent_at: float = -math.inf
+    # The bases that the request and its repeats have named.
+    base_hashes: set[bytes] = field(default_factory=set)
     deltas: dict[_DeltaKey, Assembly] = field(default_factory=dict)
     # The checkpoint with the diffs that have been applied to it, and the weights to reach.
     weights: Weights | None = None
@@ -226,10 +228,15 @@ class StartWeights:
             self._attempt = _Attempt(context.create_id(), source, timing, tail, now)
             self._attempt_count += 1
         attempt = self._attempt
-        if not attempt.has_begun and now >= attempt.sent_at + REPEAT_INTERVAL_S:
+        # Without a tail, whatever has arrived before the notice may be a prefetch.
+        has_tail = attempt.has_begun and attempt.timing.tail_distance is not None
+        if not (attempt.target or has_tail) and now >= attempt.sent_at + REPEAT_INTERVAL_S:
             attempt.sent_at, attempt.known, attempt.timing = now, tail, timing
             bases, is_retry = self._list_bases(), self._attempt_count > 1
-            request = CheckpointRequest(attempt.request_id, tail.slot, timing, bases, is_retry)
+            attempt.base_hashes.update(bases)
+            request = CheckpointRequest(
+                attempt.request_id, tail.slot, timing, bases, is_retry, accepts_prefetch=True
+            )
             context.network.send(attempt.source, request)
 
     def _list_bases(self) -> list[bytes]:
@@ -273,14 +280,20 @@ class StartWeights:
         if attempt.result is not None or attempt.is_decoding:
             return
         keys = [key for key, assembly in attempt.deltas.items() if assembly.is_complete]
-        if checkpoints := [key for key in keys if key.is_checkpoint]:
+        # A checkpoint can overtake the prefetch that is its base.
+        bases = {None, *attempt.base_hashes, *(self._base[:1] if self._base else ())}
+        if checkpoints := [key for key in keys if key.is_checkpoint and key.base_hash in bases]:
             self._decode_checkpoint(attempt, checkpoints[-1])
         elif attempt.weights is not None:
-            self._apply_tail(attempt, attempt.weights, {key.base_hash: key for key in keys})
+            self._apply_tail(
+                attempt, attempt.weights, {x.base_hash: x for x in keys if not x.is_checkpoint}
+            )
 
     def _decode_checkpoint(self, attempt: _Attempt, key: _DeltaKey) -> None:
         delta, attempt.is_decoding = b"".join(attempt.deltas.pop(key).prefix), True
-        finish_decoding = partial(self._finish_decoding, attempt, True)
+        # The whole cohort has the prefetch, so that is the base for the next round.
+        is_prefetched = attempt.weights and attempt.weights.weights_hash == key.base_hash
+        finish_decoding = partial(self._finish_decoding, attempt, not is_prefetched)
 
         def decode_delta(base: Base | ParallaxError) -> None:
             if isinstance(base, ParallaxError):
@@ -318,7 +331,7 @@ class StartWeights:
         )
 
     def _finish_decoding(
-        self, attempt: _Attempt, is_checkpoint: bool, result: CachedWeights | ParallaxError
+        self, attempt: _Attempt, is_new_base: bool, result: CachedWeights | ParallaxError
     ) -> None:
         attempt.is_decoding, attempt.progress_at = False, self._context.get_time()
         if attempt is not self._attempt:
@@ -329,6 +342,6 @@ class StartWeights:
             self._fail_attempt(attempt)
             return
         attempt.weights = result.weights
-        if is_checkpoint:
+        if is_new_base:
             self._base, self._is_after_damage = (result.weights_hash, result.weights), False
         self._decode_deltas(attempt)

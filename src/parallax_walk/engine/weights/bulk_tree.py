@@ -15,12 +15,21 @@ from parallax_walk.walk.view import NetworkView
 TRANSFER_WEIGHT = 6.0
 # Each link before the site at which a branch joins costs this share of a new one.
 DEPTH_WEIGHT = 0.1
+# In an urgent tree that share is higher, and the time on the slowest link counts only in part.
+URGENT_DEPTH_WEIGHT, URGENT_SLOW_TRANSFER_WEIGHT = 0.5, 0.3
 
 
 def plan_bulk_paths(
-    view: NetworkView, source: int, destinations: Iterable[int], size: int, slow_transfer_s: float
+    view: NetworkView,
+    source: int,
+    destinations: Iterable[int],
+    size: int,
+    slow_transfer_s: float,
+    is_urgent: bool = False,
 ) -> list[Path]:
     """Join the destination that is nearest to the tree, until all reachable ones are in it."""
+    depth_weight = URGENT_DEPTH_WEIGHT if is_urgent else DEPTH_WEIGHT
+    slow_transfer_s *= URGENT_SLOW_TRANSFER_WEIGHT if is_urgent else 1
     pending, link_cost_s = set(destinations) & view.reachable, RELAY_DELAY_S + slow_transfer_s
     pending.discard(source)
     tree, paths = {source}, []
@@ -37,7 +46,7 @@ def plan_bulk_paths(
             for length, joined in enumerate(path, 1):
                 if joined not in tree:
                     tree.add(joined)
-                    costs[joined] = DEPTH_WEIGHT * length * link_cost_s
+                    costs[joined] = depth_weight * length * link_cost_s
                     heapq.heappush(heap, (costs[joined], joined, path[:length]))
             continue
         for neighbor, delay_s, bytes_per_s in view.edges[site]:

@@ -1,0 +1,115 @@
+"""Sending most of a checkpoint before it is due, on a simulated clock."""
+
+from functools import partial
+from statistics import fmean
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.engine.checkpoints import cohorts, start_weights
+from parallax_walk.engine.checkpoints.delivery import PREFETCH_PRIORITY, Delivery
+from parallax_walk.engine.checkpoints.messages import CheckpointRequest, DeltaChunk
+from parallax_walk.testbed.scenario import create_scenario
+from tests.engine.test_checkpoints import RecordedSimulation
+
+SITE_COUNT, DEPTH = 24, 6
+
+
+class PrefetchSimulation(RecordedSimulation):
+    """By default, a download takes 80 ms on each link."""
+
+    def __init__(self, monkeypatch, train_ms=250, mbit_s=1.0):
+        monkeypatch.setattr(cohorts, "MAX_TAIL_DEPTH", 0)
+        scenario = create_scenario(SITE_COUNT, train_ms=train_ms)
+        sites = tuple(replace(site, uplink_mbit_s=mbit_s) for site in scenario.sites)
+        super().__init__(monkeypatch, DEPTH, replace(scenario, sites=sites), 20_000)
+        self.run_updates(SITE_COUNT, timeout_s=200)
+        # The sites, the size and the send time of each delta.
+        self.prefetches, self.checkpoints, send_delta = [], [], Delivery._send_delta
+
+        def record_delta(delivery, *arguments):
+            deltas = self.prefetches if is_prefetch(delivery) else self.checkpoints
+            deltas.append((set(delivery._sites), len(arguments[-1]), self.loop.now))
+            send_delta(delivery, *arguments)
+
+        monkeypatch.setattr(Delivery, "_send_delta", record_delta)
+
+
+def is_prefetch(delivery):
+    return delivery._priority == PREFETCH_PRIORITY
+
+
+def get_mean_size(deltas):
+    return fmean(size for _, size, _ in deltas)
+
+
+def test_most_of_a_checkpoint_is_sent_before_it_is_due(monkeypatch):
+    simulation = PrefetchSimulation(monkeypatch)
+    updates = simulation.run_updates(2 * SITE_COUNT)
+    assert len(simulation.prefetches) >= 0.5 * len(simulation.checkpoints)
+    assert get_mean_size(simulation.checkpoints) <= 0.75 * get_mean_size(simulation.prefetches)
+    assert fmean(record.visit.ancestor.max_age for record in updates) <= DEPTH + 1
+    for name in ("fetch_timed_out", "weights_rejected", "early_visit_dropped"):
+        assert not simulation.event_counts[name]
+
+
+@pytest.mark.parametrize("options", [{"train_ms": 1500}, {"mbit_s": 0.2}], ids=str)
+def test_no_prefetch_is_sent_with_long_visits_or_full_links(monkeypatch, options):
+    simulation = PrefetchSimulation(monkeypatch, **options)
+    simulation.run_updates(SITE_COUNT)
+    assert simulation.checkpoints and not simulation.prefetches
+
+
+def test_site_of_release_0_6_0_gets_no_prefetch(monkeypatch):
+    simulation = PrefetchSimulation(monkeypatch)
+    monkeypatch.setattr(
+        start_weights,
+        "CheckpointRequest",
+        lambda *fields, accepts_prefetch: CheckpointRequest(*fields),
+    )
+    simulation.run_updates(SITE_COUNT)
+    simulation.prefetches.clear()
+    simulation.run_updates(SITE_COUNT)
+    assert not simulation.prefetches
+
+
+@pytest.mark.parametrize("fault", ["lost", "damaged"])
+def test_site_asks_again_after_a_faulty_prefetch(monkeypatch, fault):
+    simulation = PrefetchSimulation(monkeypatch)
+    send_delta, faulty_sites = Delivery._send_delta, []
+
+    def send_faulty_delta(delivery, *arguments):
+        *fields, delta = arguments
+        if is_prefetch(delivery) and len(faulty_sites) < 4:
+            faulty_sites.extend(delivery._sites)
+            if fault == "lost":
+                return
+            delta = delta[:1000] + bytes([delta[1000] ^ 4]) + delta[1001:]
+        send_delta(delivery, *fields, delta)
+
+    monkeypatch.setattr(Delivery, "_send_delta", send_faulty_delta)
+    updates = simulation.run_updates(2 * SITE_COUNT)
+    assert faulty_sites and len({record.author for record in updates}) == SITE_COUNT
+    assert simulation.event_counts["fetch_timed_out" if fault == "lost" else "weights_rejected"]
+
+
+def test_checkpoint_that_overtakes_its_prefetch_waits_for_it(monkeypatch):
+    simulation = PrefetchSimulation(monkeypatch)
+    held, are_attempts_kept = {}, []
+
+    def reorder_chunks(receiver, origin, chunk):
+        """Hold a prefetch back until the checkpoint has arrived. Each is one chunk."""
+        attempt = receiver._attempt
+        if attempt and not attempt.target:
+            held[receiver] = origin, chunk
+            return
+        receiver._receive_chunk(origin, chunk)
+        if receiver in held:
+            receiver._receive_chunk(*held.pop(receiver))
+            are_attempts_kept.append(receiver._attempt is attempt)
+
+    for host in simulation.hosts.values():
+        handler = partial(reorder_chunks, host.engine._start_weights)
+        host.engine.context.network._handlers[DeltaChunk] = [handler]
+    simulation.run_updates(SITE_COUNT)
+    assert are_attempts_kept and all(are_attempts_kept)
