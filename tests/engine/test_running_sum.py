@@ -1,10 +1,8 @@
 """How little an acceptor computes while others wait for its weights, on a simulated clock."""
 
-import numpy as np
-
-from parallax_walk.adapter.update_batch import UpdateSum
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.checkpoints import cohorts, logged_weights
+from parallax_walk.engine.checkpoints.distributor import Distributor
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.files import MAX_DIFF_CHAIN_LENGTH
 from parallax_walk.testbed.scenario import create_scenario
@@ -18,22 +16,19 @@ def create_simulation(monkeypatch):
     return simulation
 
 
-def test_few_diffs_are_left_to_add_when_a_cohort_falls_due(monkeypatch):
-    simulation, counts, due_counts = create_simulation(monkeypatch), {}, []
-    add_diffs, get_result = UpdateSum.add_diffs, UpdateSum.get_result
+def test_few_diffs_are_left_to_add_while_sites_wait(monkeypatch):
+    simulation, backlogs, poll = create_simulation(monkeypatch), [], Distributor.poll
 
-    def count_diffs(total, diffs):
-        counts[total] = len(diffs := list(diffs))
-        add_diffs(total, diffs)
+    def record_backlog(source):
+        poll(source)
+        logged = source._logged
+        if source._waiting and logged._checkpoint and not logged._is_building:
+            summed = logged._running or logged._checkpoint
+            backlogs.append(logged.find_head().step - summed.record.step)
 
-    def record_count(total):
-        due_counts.append(counts[total])
-        return get_result(total)
-
-    monkeypatch.setattr(UpdateSum, "add_diffs", count_diffs)
-    monkeypatch.setattr(UpdateSum, "get_result", record_count)
+    monkeypatch.setattr(Distributor, "poll", record_backlog)
     simulation.run_updates(96)
-    assert len(due_counts) >= 20 and np.mean(due_counts) <= logged_weights.ADDITION_BATCH_SIZE
+    assert len(backlogs) >= 96 and max(backlogs) < logged_weights.ADDITION_BATCH_SIZE
     assert not simulation.event_counts["weights_rejected"]
 
 
