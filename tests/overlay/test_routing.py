@@ -10,6 +10,7 @@ from parallax_walk.overlay.router import Router, create_tree
 from parallax_walk.overlay.topology import Advertisement, Topology
 from parallax_walk.walk.link_rates import compute_path_rates
 from parallax_walk.walk.view import Edge, NetworkView
+from tests.walk import views
 
 # Site 0 reaches site 3 through site 1 (short and slow) or site 2 (long and fast).
 LINKS = [(0, 1, 0.001, 1e6), (1, 3, 0.001, 1e6), (0, 2, 0.02, 1e8), (2, 3, 0.02, 1e8)]
@@ -72,6 +73,43 @@ def test_view_after_any_changes_equals_a_fresh_one():
             for known in topology.advertisements.values():
                 fresh.merge(known)
             assert topology.get_view() == fresh.get_view()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_reachable_sites_follow_batches_of_changes_in_a_sparse_network(seed):
+    generator, view = random.Random(seed), views.create_view([12, 10, 8], seed)
+    topology, sizes = Topology(0, view), set()
+    for sequence in range(1, 3000):
+        site, share = generator.randrange(30), 0.45 + 0.15 * (sequence // 200 % 3)
+        neighbors = tuple(x.neighbor for x in view.edges[site] if generator.random() < share)
+        topology.merge(create_advertisement(site, neighbors, sequence))
+        if generator.random() < 0.3:
+            actual = topology.get_view()
+            tree = PathTree(actual, 0, 0, None)
+            assert actual.reachable == {x for x in range(30) if tree.get_path(x) is not None}
+            sizes.add(len(actual.reachable))
+    assert len(sizes) > 15
+
+
+def test_lost_link_reads_few_sites_and_keeps_the_sets_of_the_view():
+    class CountingList(list):
+        read_count = 0
+
+        def __getitem__(self, index):
+            self.read_count += 1
+            return super().__getitem__(index)
+
+    view = views.create_view([100] * 3)
+    topology, neighbors = Topology(0, view), [[x.neighbor for x in item] for item in view.edges]
+    for site, item in enumerate(neighbors):
+        topology.merge(create_advertisement(site, tuple(item)))
+    before = topology.get_view()
+    topology._edges = edges = CountingList(topology._edges)
+    topology.merge(create_advertisement(250, tuple(neighbors[250][1:]), 2))
+    after = topology.get_view()
+    assert len(after.edges[250]) == len(before.edges[250]) - 1
+    assert after.reachable is before.reachable and after.trainable is before.trainable
+    assert edges.read_count < 30
 
 
 def test_multicast_crosses_each_link_once_at_its_most_urgent_priority():

@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 from blake3 import blake3
 
+from parallax_walk.overlay.connectivity import Connectivity
 from parallax_walk.overlay.measured_rates import MeasuredRates
 from parallax_walk.protocol.levels import LevelRange
 from parallax_walk.protocol.records import Holder, Rank, Voter
@@ -63,6 +64,8 @@ class AdvertisementExtensions(msgspec.Struct, frozen=True, omit_defaults=True):
     is_yielding: bool = False
     # This process requests, sends and stores the snapshots of witness rounds.
     has_snapshots: bool = False
+    # The site reports its finished visits, and forwards such reports. See walk/ready_sites.py.
+    has_ready_notices: bool = False
 
 
 def decode_extensions(advertisement: Advertisement) -> AdvertisementExtensions:
@@ -96,6 +99,10 @@ class Topology:
         self._durable: set[int] = set()
         self._saving: set[int] = set()
         self._witnesses: set[int] = set()
+        self._sites_without_notices: set[int] = set()
+        self._congested_sites: set[int] = set()
+        # By site, the hash of its advertisement.
+        self._hashes: dict[int, int] = {}
         self._reachable_witnesses: frozenset[int] = frozenset()
         self._measured = MeasuredRates()
         self.set_static_view(static_view)
@@ -104,9 +111,11 @@ class Topology:
         self.static_view = static_view
         self._edges = list(static_view.edges)
         self._stale_sites = set(range(len(self._edges)))
-        self._connected = {self._site}
+        self._connectivity = Connectivity(self._site)
+        self._reachable = static_view.members & {self._site}
         self._view = self._ready_view = static_view
-        self._is_view_stale = True
+        # The second is set unless the view's sets of sites are still right.
+        self._is_view_stale = self._are_sets_stale = True
 
     def merge(self, advertisement: Advertisement) -> bool:
         """Store `advertisement` and return True if it is newer than the known one."""
@@ -119,14 +128,23 @@ class Topology:
                 advertisement
             ) <= rank_advertisement(known):
                 return False
-            self.digest ^= _hash_advertisement(known)
-        self.digest ^= _hash_advertisement(advertisement)
+        old_hash, self._hashes[site] = self._hashes.get(site, 0), _hash_advertisement(advertisement)
+        self.digest ^= old_hash ^ self._hashes[site]
         self.advertisements[site] = advertisement
         self._is_view_stale = True
-        (self._trainable.add if advertisement.is_trainable else self._trainable.discard)(site)
-        (self._durable.add if advertisement.is_durable else self._durable.discard)(site)
-        (self._saving.add if advertisement.is_saving else self._saving.discard)(site)
-        (self._witnesses.add if advertisement.is_witness else self._witnesses.discard)(site)
+        for sites, is_included in (
+            (self._trainable, advertisement.is_trainable),
+            (self._durable, advertisement.is_durable),
+            (self._saving, advertisement.is_saving),
+            (self._witnesses, advertisement.is_witness),
+        ):
+            if is_included != (site in sites):
+                sites ^= {site}
+                self._are_sets_stale = True
+        if known is None or advertisement.extensions != known.extensions:
+            self._sites_without_notices.discard(site)
+            if not decode_extensions(advertisement).has_ready_notices:
+                self._sites_without_notices.add(site)
         if advertisement.is_unstable != (known is not None and known.is_unstable):
             self._stale_sites.update(advertisement.neighbors)
         old_congested = known.congested_neighbors if known else ()
@@ -136,22 +154,25 @@ class Topology:
             advertisement.saturated_neighbors,
         ):
             self._stale_sites |= {site, *old_congested, *advertisement.congested_neighbors}
+            self._congested_sites.discard(site)
+            if advertisement.congested_neighbors:
+                self._congested_sites.add(site)
         if advertisement.slow_links != (known.slow_links if known else ()):
             self._measured.set_links(site, advertisement.slow_links)
             self._stale_sites.add(site)
         old_neighbors = known.neighbors if known else ()
         if old_neighbors != advertisement.neighbors:
             self._stale_sites |= {site} | ({*old_neighbors} ^ {*advertisement.neighbors})
-            if not {*old_neighbors} <= {*advertisement.neighbors}:
-                self._connected = {self._site}
         return True
 
     def get_view(self) -> NetworkView:
-        """Return the current view. It is the same object until an advertisement changes."""
+        """Return the current view. It is the same object until an advertisement changes.
+
+        Its sets of sites are the same objects while only links change.
+        """
         if self._is_view_stale:
             self._is_view_stale = False
             self._view = self._ready_view = view = self._compute_view()
-            self._reachable_witnesses = view.reachable & self._witnesses
             if saving := view.reachable & self._saving & self.static_view.trainable:
                 self._ready_view = dataclasses.replace(view, trainable=view.trainable | saving)
         return self._view
@@ -165,6 +186,10 @@ class Topology:
         """Return the reachable sites that count in quorums of members."""
         self.get_view()
         return self._reachable_witnesses
+
+    def has_ready_notices(self) -> bool:
+        """Return whether every reachable site has that extension, which release 0.6.0 lacks."""
+        return self._sites_without_notices.isdisjoint(self.get_view().reachable)
 
     def get_measured_rate(self, site: int) -> float:
         """Return the bytes per second of `site` if its links are slow, and otherwise infinity."""
@@ -199,34 +224,41 @@ class Topology:
 
     def _compute_view(self) -> NetworkView:
         static, known = self.static_view, self.advertisements
-        edges, reachable = self._view.edges, self._view.reachable
+        edges, trainable, durable = self._view.edges, self._view.trainable, self._view.durable
         if self._stale_sites:
-            for site in self._stale_sites:
-                if 0 <= site < len(self._edges):
-                    neighbors = known[site].neighbors if site in known else ()
-                    self._edges[site] = tuple(
-                        edge._replace(delay_s=UNSTABLE_DELAY_S)
-                        if known[edge.neighbor].is_unstable
-                        else edge
-                        for edge in static.edges[site]
-                        if edge.neighbor in neighbors
-                        and edge.neighbor in known
-                        and site in known[edge.neighbor].neighbors
-                    )
-            self._extend_connected_sites()
+            sites = [site for site in self._stale_sites if 0 <= site < len(self._edges)]
+            for site in sites:
+                neighbors = known[site].neighbors if site in known else ()
+                self._edges[site] = tuple(
+                    edge._replace(delay_s=UNSTABLE_DELAY_S)
+                    if known[edge.neighbor].is_unstable
+                    else edge
+                    for edge in static.edges[site]
+                    if edge.neighbor in neighbors
+                    and edge.neighbor in known
+                    and site in known[edge.neighbor].neighbors
+                )
+            if self._connectivity.update_sites(self._edges, sites):
+                self._reachable = static.members.intersection(self._connectivity.depths)
+                self._are_sets_stale = True
             self._stale_sites.clear()
             edges = self._measured.limit_edges(
                 self._penalize_congested_edges(), static.snapshot_size
             )
-            reachable = static.members & self._connected
+        reachable = self._reachable
+        if self._are_sets_stale:
+            self._are_sets_stale = False
+            trainable = reachable & self._trainable & static.trainable
+            durable = reachable & self._durable
+            self._reachable_witnesses = reachable & self._witnesses
         return NetworkView(
             regions=static.regions,
             uplink_bytes_per_s=static.uplink_bytes_per_s,
             edges=edges,
             members=static.members,
             reachable=reachable,
-            trainable=reachable & self._trainable & static.trainable,
-            durable=reachable & self._durable,
+            trainable=trainable,
+            durable=durable,
             snapshot_size=static.snapshot_size,
         )
 
@@ -238,8 +270,8 @@ class Topology:
         """
         advertised = {
             (site, neighbor)
-            for site, advertisement in self.advertisements.items()
-            for neighbor in advertisement.congested_neighbors
+            for site in self._congested_sites
+            for neighbor in self.advertisements[site].congested_neighbors
         }
         links = {
             (site, neighbor) for site, neighbor in advertised if (neighbor, site) in advertised
@@ -260,13 +292,3 @@ class Topology:
                 for edge in edges[site]
             )
         return tuple(edges)
-
-    def _extend_connected_sites(self) -> None:
-        """Search from the sites that gained a link. `merge` starts over if one was lost."""
-        found = self._connected
-        stack = [self._site, *(found & self._stale_sites)]
-        while stack:
-            for edge in self._edges[stack.pop()]:
-                if edge.neighbor not in found:
-                    found.add(edge.neighbor)
-                    stack.append(edge.neighbor)

@@ -6,6 +6,7 @@ something slow, and saying so would deepen it. See journal/gray-links.md.
 
 import math
 from collections.abc import Iterable
+from operator import attrgetter
 from typing import Any
 
 from parallax_walk.engine.context import Context
@@ -22,6 +23,7 @@ MAX_UNLIMITED_MEMBER_COUNT = 50
 BURST_COUNT, INTERVAL_PER_MEMBER_S = 8, 0.01
 # A site first waits for the hints of others, for up to this long for each member.
 MAX_DELAY_PER_MEMBER_S = 0.005
+_get_hints = attrgetter(*HINT_FIELDS)
 
 
 def _is_raised(old: Any, new: Any) -> bool:
@@ -39,7 +41,8 @@ class HintLimiter:
         self._held_fields: set[str] = set()
 
     def record_change(self, old: Advertisement | None, new: Advertisement) -> None:
-        if old and any(_is_raised(getattr(old, name), getattr(new, name)) for name in HINT_FIELDS):
+        hints = _get_hints(new)
+        if old and any(hints) and any(map(_is_raised, _get_hints(old), hints)):
             now, interval_s = self._context.get_time(), self._get_interval_s()
             full_at = max(self._full_at, now) + interval_s
             self._full_at = min(full_at, now + 2 * BURST_COUNT * interval_s)

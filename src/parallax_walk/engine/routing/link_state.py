@@ -8,7 +8,12 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Advertisements
 from parallax_walk.engine.routing.hint_limiter import HintLimiter
 from parallax_walk.engine.routing.neighbors import Neighbors
-from parallax_walk.overlay.topology import Advertisement, decode_extensions, rank_advertisement
+from parallax_walk.overlay.topology import (
+    Advertisement,
+    AdvertisementExtensions,
+    decode_extensions,
+    rank_advertisement,
+)
 from parallax_walk.protocol.records import Rank
 from parallax_walk.walk.state import MAX_SITE_COUNT
 
@@ -35,7 +40,10 @@ class LinkState:
         self._context = context
         self._topology = context.topology
         self._neighbors = neighbors
-        self._own = Advertisement(context.site, 1, context.holder.boot_id, 0, boot_rank)
+        extensions = msgspec.msgpack.encode(AdvertisementExtensions(has_ready_notices=True))
+        self._own = Advertisement(
+            context.site, 1, context.holder.boot_id, 0, boot_rank, extensions=extensions
+        )
         self._own_fields = msgspec.structs.asdict(self._own)
         self._topology.merge(self._own)
         # The sites whose advertisements changed, each with the neighbor that sent the change.
