@@ -9,6 +9,7 @@ from parallax_walk.engine.checkpoints.messages import CheckpointMessage
 from parallax_walk.engine.log.backup_messages import BackupMessage
 from parallax_walk.engine.log.messages import LogMessage
 from parallax_walk.engine.reservations.messages import ReservationMessage
+from parallax_walk.engine.visits.messages import VisitMessage
 from parallax_walk.errors import InvalidMessageError, UnknownTagError
 from parallax_walk.overlay.router import Branch
 from parallax_walk.overlay.topology import Advertisement
@@ -226,6 +227,7 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | WeightsKept
     | AncestryRequest
     | CheckpointMessage
+    | VisitMessage
     | FleetRequest
     | FleetReply
 )

@@ -28,6 +28,8 @@ MIN_EXCESS_PASS_COUNT, EXCESS_PASS_DEPTH_SHARE = 3, 1 / 8
 FAST_STEP_RATIO = 1.25
 # The number of turns for a typical visit is rounded up from this fraction on.
 ROUNDING_SLACK = 0.2
+# A site up to this slowdown, times LEVEL_TOLERANCE, keeps a share of the updates.
+MAX_PROTECTED_SLOWDOWN = 8
 # The others make up for the turns of sites that pass, but for no more than a fifth of all turns.
 MIN_MEAN_SLOWDOWN = 0.8
 

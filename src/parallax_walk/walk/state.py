@@ -23,6 +23,7 @@ POSITION_SIZE = 8
 
 _Count = Annotated[int, msgspec.Meta(ge=0)]
 _SiteIndex = Annotated[int, msgspec.Meta(ge=0, lt=MAX_SITE_COUNT)]
+_SiteMask = Annotated[bytes, msgspec.Meta(max_length=MAX_SITE_COUNT // 8)]
 
 
 class Tour(NamedTuple):
@@ -92,6 +93,10 @@ class WalkState:
     # As `data_positions`, in visits. Empty until a paced walk has had a visit of several steps.
     visit_counts: bytes = b""
     exclusions: tuple[Exclusion, ...] = ()
+    # Masks of the sites that have reported a result for their next turn, and of those whose last
+    # turn was a pass. Both only affect speed. See walk/ready_sites.py.
+    ready_sites: int = 0
+    passed_sites: int = 0
     # The encoded fields that a later release has appended, which every holder passes on.
     unknown_fields: tuple[bytes, ...] = ()
 
@@ -105,7 +110,7 @@ class _EncodedState(msgspec.Struct, array_like=True):
     round: _Count
     route: Annotated[tuple[_SiteIndex, ...], msgspec.Meta(max_length=MAX_ROUTE_LENGTH)]
     round_offsets: tuple[_Count, ...]
-    planned: Annotated[bytes, msgspec.Meta(max_length=MAX_SITE_COUNT // 8)]
+    planned: _SiteMask
     region_run_length: _Count
     compressed_positions: bytes
     # Absent before release 0.4.0.
@@ -120,10 +125,13 @@ class _EncodedState(msgspec.Struct, array_like=True):
     penalties: Annotated[tuple[Penalty, ...], msgspec.Meta(max_length=MAX_PENALTY_COUNT)] = ()
     pass_load: _Count = 0
     compressed_visit_counts: bytes = b""
-    # Omitted while it is empty and last. Release 0.6.0 passes it on unchanged.
+    # These are omitted while they are empty and last. Release 0.6.0 passes them on unchanged.
     exclusions: Annotated[tuple[Exclusion, ...], msgspec.Meta(max_length=MAX_PENALTY_COUNT)] = ()
+    ready_sites: _SiteMask = b""
+    passed_sites: _SiteMask = b""
 
 
+_REQUIRED_FIELD_COUNT = _EncodedState.__struct_fields__.index("exclusions")
 _DECODER = msgspec.msgpack.Decoder(_EncodedState)
 _FIELD_DECODER = msgspec.msgpack.Decoder(list[msgspec.Raw])
 _COMPRESSOR = zstandard.ZstdCompressor(level=1)
@@ -165,7 +173,7 @@ def encode_walk_state(state: WalkState) -> bytes:
     """Return the wire form of `state`. Not thread-safe: the zstd contexts are shared."""
     if state == WalkState():
         return b""
-    planned = state.planned.to_bytes((state.planned.bit_length() + 7) // 8, "little")
+    planned = _encode_mask(state.planned)
     first_round = state.round
     encoded = _EncodedState(
         first_round,
@@ -183,10 +191,18 @@ def encode_walk_state(state: WalkState) -> bytes:
         compressed_visit_counts=state.visit_counts
         and _compress_counts(state.visit_counts, planned, state.route),
         exclusions=state.exclusions,
+        ready_sites=_encode_mask(state.ready_sites),
+        passed_sites=_encode_mask(state.passed_sites),
     )
     unknown_fields = map(msgspec.Raw, state.unknown_fields)
-    fields = (*msgspec.structs.astuple(encoded), *unknown_fields)
-    return msgspec.msgpack.encode(fields if fields[-1] != () else fields[:-1])
+    fields = [*msgspec.structs.astuple(encoded), *unknown_fields]
+    while len(fields) > _REQUIRED_FIELD_COUNT and not fields[-1]:
+        fields.pop()
+    return msgspec.msgpack.encode(fields)
+
+
+def _encode_mask(mask: int) -> bytes:
+    return mask.to_bytes((mask.bit_length() + 7) // 8, "little")
 
 
 @lru_cache(maxsize=8)
@@ -219,6 +235,8 @@ def decode_walk_state(data: bytes) -> WalkState:
         encoded.pass_load,
         visit_counts,
         encoded.exclusions,
+        int.from_bytes(encoded.ready_sites, "little"),
+        int.from_bytes(encoded.passed_sites, "little"),
         tuple(map(bytes, _FIELD_DECODER.decode(data)[len(encoded.__struct_fields__) :])),
     )
 

@@ -4,11 +4,10 @@ import math
 
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.routing.network import CONTROL_SIZE
-from parallax_walk.engine.visits.pass_time import MAX_PROTECTED_SLOWDOWN
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.walk.bounds import get_max_excluded_turns
 from parallax_walk.walk.penalties import MAX_UNCERTAIN_DELAY_MS, charge_delay, end_exclusions
-from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE
+from parallax_walk.walk.slowdowns import LEVEL_TOLERANCE, MAX_PROTECTED_SLOWDOWN
 from parallax_walk.walk.state import WalkState
 
 # A delay counts if it exceeds this and a typical turnaround. That of an unstable site counts if it

@@ -1,5 +1,6 @@
 """A turn under lookahead: append the early visit's result, wait briefly for it, or pass."""
 
+import dataclasses
 import math
 from collections.abc import Callable
 
@@ -17,12 +18,21 @@ from parallax_walk.engine.visits.outcome import (
     report_failure,
     report_update,
 )
-from parallax_walk.engine.visits.pass_time import get_earliest_pass_time, get_pass_time
-from parallax_walk.engine.visits.schedule import Schedule
+from parallax_walk.engine.visits.pass_time import (
+    can_start_in_time,
+    count_waiting_results,
+    get_earliest_pass_time,
+    get_pass_time,
+    get_unblocking_time,
+    has_backlog,
+)
+from parallax_walk.engine.visits.schedule import MIN_HOLDING_DEPTH, Schedule
 from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Kind, Record
+from parallax_walk.walk.slowdowns import record_unexpected_pass
+from parallax_walk.walk.state import WalkState
 
 # A timer may fire this much before its time.
 TIMER_MARGIN_S = 0.001
@@ -46,12 +56,17 @@ class EarlyTurn:
         self._require_parent_weights = require_parent_weights
         # When the turn began to need its visit, and when it will pass without a result.
         self._needed_at = self._poll_at = math.inf
+        # Since when the results of other sites have waited, and whether the pass is for them.
+        self._blocking_since, self._is_unblocking = math.inf, False
         self.has_visit = False
+        # The parent's, with the ready sites that this holder has heard of.
+        self.walk = schedule.walk
 
     def choose_outcome(self, chain: Chain) -> Outcome | None:
         """Return None to keep the token. Callers repeat the call. `chain` ends in the parent."""
         context, lookahead, now = self._context, self._lookahead, self._context.get_time()
         visit, self._needed_at = lookahead.require_visit(chain), min(self._needed_at, now)
+        self.walk = lookahead.notices.add_ready_sites(self.walk)
         if visit is None:
             return self._wait_or_pass(min(lookahead.idle_since, self._needed_at), is_started=False)
         self.has_visit = True
@@ -63,11 +78,46 @@ class EarlyTurn:
             elapsed_s = visit.ready_at - visit.origin_at
             return report_failure(context, chain.tail, visit.result, elapsed_s)
         if visit.result is not None and visit.ready_at <= now:
+            if self._awaits_successor(visit):
+                return None
             return self._append_update(chain.tail, visit, visit.result)
         return self._wait_or_pass(visit.origin_at, is_started=True)
 
+    def record_pass(self, walk: WalkState) -> WalkState:
+        """Return the child's `walk` after the outcome of this turn, which is a pass."""
+        schedule, site = self._schedule, self._context.site
+        if can_start_in_time(schedule, site) and not self._is_unblocking:
+            walk = record_unexpected_pass(walk)
+        passed_sites = walk.passed_sites | schedule.has_ready_notices << site
+        return dataclasses.replace(walk, passed_sites=passed_sites)
+
+    def _awaits_successor(self, visit: EarlyVisit) -> bool:
+        """The record names the next holder, who should be the first to have a result."""
+        schedule = self._schedule
+        timeout_s = schedule.turnaround_s or visit.ready_at - visit.origin_at
+        expires_at = max(self._needed_at, visit.ready_at) + timeout_s
+        if (
+            schedule.depth < MIN_HOLDING_DEPTH
+            or self._context.get_time() >= expires_at
+            or has_backlog(schedule, self.walk)
+            or not schedule.is_successor_undecided(self.walk)
+        ):
+            return False
+        self._schedule_poll(expires_at)
+        return True
+
+    def _schedule_poll(self, poll_at: float) -> None:
+        context = self._context
+        if (now := context.get_time()) < poll_at != self._poll_at:
+            self._poll_at = poll_at
+            context.host.clock.call_later(poll_at - now + TIMER_MARGIN_S, context.request_poll)
+
     def _wait_or_pass(self, origin_at: float, is_started: bool) -> Outcome | None:
         context, schedule, now = self._context, self._schedule, self._context.get_time()
+        unblocking_at = math.inf
+        if count_waiting_results(schedule, self.walk):
+            self._blocking_since = since = min(self._blocking_since, now)
+            unblocking_at = get_unblocking_time(schedule, self.walk, self._needed_at, since)
         if schedule.depth and self._lookahead.has_discarded_visit:
             # The next removal may end this visit too, so the token does not wait for it.
             pass_at = get_earliest_pass_time(schedule, self._needed_at)
@@ -75,16 +125,22 @@ class EarlyTurn:
             count = self._lookahead.pass_count
             is_late = self._lookahead.has_short_notice(schedule, self._needed_at)
             pass_at = get_pass_time(
-                schedule, context.site, self._needed_at, origin_at, is_started, count, is_late
+                schedule,
+                context.site,
+                self._needed_at,
+                origin_at,
+                is_started,
+                count,
+                is_late,
+                unblocking_at,
             )
         else:
             # The first update of a walk shows what is typical, and a paced walk has time to spare.
-            pass_at = self._needed_at + context.manifest.walk.visit_deadline_s
+            pass_at = min(self._needed_at + context.manifest.walk.visit_deadline_s, unblocking_at)
         if now >= pass_at and context.topology.get_view().trainable - {context.site}:
+            self._is_unblocking = now >= unblocking_at
             return Outcome(Kind.PASS, turnaround_s=is_started * (now - origin_at))
-        if now < pass_at != self._poll_at:
-            self._poll_at = pass_at
-            context.host.clock.call_later(pass_at - now + TIMER_MARGIN_S, context.request_poll)
+        self._schedule_poll(pass_at)
         return None
 
     def _append_update(

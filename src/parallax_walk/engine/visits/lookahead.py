@@ -16,6 +16,7 @@ from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.early_update import EarlyUpdate, encode_early_update
 from parallax_walk.engine.visits.early_visit import EarlyVisit
+from parallax_walk.engine.visits.ready_notices import ReadyNotices
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.visits.update_job import check_result
 from parallax_walk.errors import MachineFaultError, ParallaxError
@@ -54,6 +55,7 @@ class Lookahead:
         self._weights = weights
         self.stager = stager
         self._publisher = publisher
+        self.notices = ReadyNotices(context)
         self._visit: EarlyVisit | None = None
         # The visit whose record is not known to be committed, and that record.
         self._proposed: tuple[EarlyVisit, Record] | None = None
@@ -93,6 +95,8 @@ class Lookahead:
             self._available_since = math.inf
         elif self._available_since == math.inf:
             self._available_since = context.get_time()
+        if self.notices.has_undelivered:
+            self.notices.forward_notices(self.get_schedule(chain.entries[-1]))
         if self._visit is None and not self._has_lookahead(chain.tail):
             self._proposed, self.idle_since = None, math.inf
             return
@@ -102,6 +106,10 @@ class Lookahead:
                 schedule = self.get_schedule(chain.entries[-1])
                 self._drop_unusable_visit(chain, schedule, is_holder=True)
             return
+        if not (self._replica.has_rejoined or self._visit or self._proposed):
+            # The view changes with each site that starts, and a schedule reads all sites.
+            self.idle_since = math.inf
+            return
         schedule = self.get_schedule(chain.entries[-1])
         self._drop_unusable_visit(chain, schedule, is_holder=False)
         if self._visit is None and self._may_start_visit(chain.tail):
@@ -110,6 +118,11 @@ class Lookahead:
             self.idle_since = math.inf
         if self._visit is not None:
             self._prepare_turn(schedule)
+        # During a series of removals the site passes at once, so its turn need not be deferred.
+        if (self._visit and self._visit.ready_at < math.inf) or (
+            self.has_discarded_visit and self.pass_count
+        ):
+            self.notices.announce_result(schedule)
 
     def require_visit(self, chain: Chain) -> EarlyVisit | None:
         """Return the holder's visit, which starts now if need be, or None if it cannot."""

@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from collections.abc import Iterator
 from functools import cached_property
 from itertools import islice
 
@@ -13,7 +14,15 @@ from parallax_walk.walk import slowdowns
 from parallax_walk.walk.bounds import get_max_start_age
 from parallax_walk.walk.penalties import find_exclusions
 from parallax_walk.walk.policies import get_distance, iterate_holders, repair_walk
+from parallax_walk.walk.ready_sites import (
+    count_overtaking_sites,
+    get_next_round,
+    iterate_candidates,
+    list_sites,
+    promote_site,
+)
 from parallax_walk.walk.state import Tour, WalkState, decode_walk_state
+from parallax_walk.walk.sweep import create_site_mask
 from parallax_walk.walk.tour import get_tour, plan_tours
 from parallax_walk.walk.view import NetworkView
 
@@ -23,6 +32,14 @@ MAX_INITIAL_DEPTH = 64
 MIN_TIMED_VISIT_COUNT = 16
 # Slow links count against their sites while at most this many, or this share, have them.
 MIN_SLOW_SITE_LIMIT, SLOW_SITE_LIMIT_SHARE = 4, 0.1
+# A site without a result lets others go first if its turnaround is at most this many rounds.
+MAX_DEFERRED_ROUND_COUNT = 2
+# From this depth on, a holder keeps its update until a successor has a result. That delays one of
+# the visits that run at once.
+MIN_HOLDING_DEPTH = 8
+# Below it, the token goes to the tour's next site if none has a result. That site has started in
+# time only if its previous turn, however late, was a few turnarounds ago.
+MIN_REORDERING_ROUND_RATIO = 4
 
 
 class Schedule:
@@ -70,10 +87,43 @@ class Schedule:
         """The expected time between updates."""
         return max(self.pace.interval_s, self.turnaround_s / (self.depth + 1))
 
+    @property
+    def round_ratio(self) -> float:
+        """The length of a round in mean turnarounds."""
+        return len(self.view.trainable) / (self.depth + 1)
+
+    @cached_property
+    def has_ready_notices(self) -> bool:
+        """Whether the token learns which sites have a result."""
+        context = self._context
+        return (
+            bool(self.depth and self.walk.tours)
+            and context.manifest.walk.policy == "sweep"
+            and context.topology.has_ready_notices()
+        )
+
+    @property
+    def prefers_ready_sites(self) -> bool:
+        """Whether sites with a result take their turns first, within their round."""
+        return self.has_ready_notices and (
+            self.depth >= MIN_HOLDING_DEPTH or self.round_ratio >= MIN_REORDERING_ROUND_RATIO
+        )
+
+    @cached_property
+    def overdue_count(self) -> int:
+        """The number of visits that have outlasted a turn, and that still count for the depth."""
+        walk, trainable = self.walk, self.view.trainable
+        sites = list_sites(walk.passed_sites & ~walk.ready_sites) if self.has_ready_notices else ()
+        return sum(site in trainable and self._is_deferrable(walk, site) for site in sites)
+
     def is_current(self, record: Record) -> bool:
         """Return whether a new schedule for `record` would have the same holders."""
         old, view = self._topology_view, self._context.topology.get_view()
-        if view is not old and view.members is old.members and view.trainable == old.trainable:
+        if (
+            view is not old
+            and view.members is old.members
+            and (view.trainable is old.trainable or view.trainable == old.trainable)
+        ):
             # Most changes concern links, and the tour follows those of the manifest.
             self._topology_view = old = view
         return record.hash == self.record.hash and view is old
@@ -116,15 +166,23 @@ class Schedule:
         walk = self.walk
         if not walk.tours or self._context.manifest.walk.policy != "sweep":
             return 0
-        if site in walk.route:
-            walk_round = walk.route_rounds[walk.route.index(site)]
-        else:
-            walk_round = walk.route_rounds[-1] + (walk.planned >> site & 1)
-        return self._context.tour_orders.get_order(get_tour(walk, walk_round)).indexes.get(site, 0)
+        tour = get_tour(walk, get_next_round(walk, site))
+        return self._context.tour_orders.get_order(tour).indexes.get(site, 0)
 
     def get_start_distance(self, site: int) -> int:
         """Return the distance of `site` in the record on whose weights it should train."""
-        return slowdowns.get_start_distance(self.walk, site, self.depth, len(self.view.trainable))
+        depth = self.depth - min(self.overdue_count, self.depth // 2)
+        return slowdowns.get_start_distance(self.walk, site, depth, len(self.view.trainable))
+
+    def list_ready_successors(self, count: int) -> list[int]:
+        """Return up to `count` sites with a result, in the order of their coming turns."""
+        return list(islice(self._iterate_candidates(self.walk, self.walk.ready_sites, 1), count))
+
+    def is_successor_undecided(self, walk: WalkState) -> bool:
+        """Return whether the holder of `walk` has a choice of successors, and none has a result."""
+        if not self.prefers_ready_sites or self._choose_holder(walk, 1) is not None:
+            return False
+        return len(list(islice(self._iterate_candidates(walk, -1, 1), 2))) > 1
 
     def plan_walk(self, walk: WalkState, view: NetworkView, ends_turn: bool) -> WalkState | None:
         """Return the walk of a child that has the penalties of `walk`, or None to wait."""
@@ -140,9 +198,48 @@ class Schedule:
         else:
             limits = plan_run_limits(manifest, view, walk, parent)
         walk, size = dataclasses.replace(walk, tours=tours), parent.diff_size
-        return repair_walk(
+        child = repair_walk(
             walk, view, context.site, policy, size, parent.hash, ends_turn, limits, orders
         )
+        if child is None:
+            return None
+        mask = create_site_mask(view.trainable) if self.has_ready_notices else 0
+        if ends_turn and walk.route:
+            mask &= ~(1 << walk.route[0])
+        child = dataclasses.replace(
+            child, ready_sites=walk.ready_sites & mask, passed_sites=walk.passed_sites & mask
+        )
+        if not (child.ready_sites and self.prefers_ready_sites):
+            return child
+        holder = self._choose_holder(child, 0, view)
+        return child if holder is None else promote_site(child, holder)
+
+    def _choose_holder(
+        self, walk: WalkState, route_index: int, view: NetworkView | None = None
+    ) -> int | None:
+        """Return the site for the turn `route_index`, or None if any candidate may finish first."""
+        first = next(self._iterate_candidates(walk, -1, route_index, view), None)
+        if first is None or walk.ready_sites >> first & 1 or not self._is_deferrable(walk, first):
+            return first
+        orders, trainable = self._context.tour_orders, create_site_mask(self.view.trainable)
+        max_count = slowdowns.MAX_PROTECTED_SLOWDOWN * (self.depth + 1)
+        if count_overtaking_sites(walk, orders, trainable, first) >= max_count:
+            return first
+        return next(self._iterate_candidates(walk, walk.ready_sites, route_index, view), None)
+
+    def _iterate_candidates(
+        self, walk: WalkState, selected: int, route_index: int, view: NetworkView | None = None
+    ) -> Iterator[int]:
+        trainable = create_site_mask((view or self.view).trainable)
+        return iterate_candidates(walk, self._context.tour_orders, trainable, selected, route_index)
+
+    def _is_deferrable(self, walk: WalkState, site: int) -> bool:
+        """A deferred visit counts for the depth, so a hung site or a very slow one passes."""
+        max_slowdown = min(
+            MAX_DEFERRED_ROUND_COUNT * self.round_ratio,
+            slowdowns.MAX_PROTECTED_SLOWDOWN * slowdowns.LEVEL_TOLERANCE,
+        )
+        return slowdowns.get_slowdown(walk, site) <= max_slowdown and not self.has_slow_links(site)
 
     def _plan_run_length(self, walk: WalkState) -> float:
         """Return the run length for the middle of the next round.

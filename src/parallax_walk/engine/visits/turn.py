@@ -25,7 +25,6 @@ from parallax_walk.engine.visits.outcome import (
     report_failure,
     report_update,
 )
-from parallax_walk.engine.visits.pass_time import can_start_in_time
 from parallax_walk.engine.visits.record_builder import RecordBuilder
 from parallax_walk.engine.visits.region_mixing import AgreementMeter
 from parallax_walk.engine.visits.update_job import UpdateJob, check_result
@@ -38,11 +37,7 @@ from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Entry, Kind
 from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.walk.penalties import remove_paid_penalties
-from parallax_walk.walk.slowdowns import (
-    record_missed_turn,
-    record_turnaround,
-    record_unexpected_pass,
-)
+from parallax_walk.walk.slowdowns import record_missed_turn, record_turnaround
 from parallax_walk.walk.state import WalkState, add_steps, get_data_position
 from parallax_walk.walk.view import NetworkView
 
@@ -219,8 +214,8 @@ class Turn:
         turnaround_ms = math.ceil(1000 * outcome.turnaround_s)
         if outcome.kind is Kind.UPDATE:
             return record_turnaround(walk, site, turnaround_ms, parent.update_count)
-        if outcome.kind is Kind.PASS and can_start_in_time(self._schedule, site):
-            walk = record_unexpected_pass(walk)
+        if outcome.kind is Kind.PASS:
+            walk = self._early_turn.record_pass(walk)
         return record_missed_turn(walk, site, turnaround_ms)
 
     def _get_parent_weights(self) -> CachedWeights | None:
@@ -259,6 +254,7 @@ class Turn:
         if not is_linear_hash(get_linear_hash(self.parent)):
             self._weights.require_tail("token", chain, TOKEN_PRIORITY)
         self._outcome = self._early_turn.choose_outcome(chain)
+        self.walk = self._early_turn.walk
 
     def _create_job(self, base: CachedWeights) -> UpdateJob:
         self._is_working, self._job_started_at = True, self._context.get_time()

@@ -1,0 +1,56 @@
+"""Under lookahead, sites with a finished visit take their turns before the others of the round."""
+
+from collections import Counter
+from statistics import fmean
+
+import pytest
+
+from parallax_walk.engine.routing import link_state
+from parallax_walk.engine.visits.messages import ReadyNotice
+from parallax_walk.overlay.topology import AdvertisementExtensions
+from parallax_walk.protocol.records import Kind
+from tests.simulator.test_passes import collect_records, create_simulation, get_age, list_authors
+
+MEAN_VISIT_S = 4.0
+
+
+def measure_unequal_visits(site_count, depth, prepare=lambda simulation: None):
+    """Return the sites computing and the records, if each visit has a random length."""
+    simulation = create_simulation(site_count, depth, link_offsets=(1, 5))
+    prepare(simulation)
+    simulation.checker.eligibility.slowness.has_hidden_fault = True
+    simulation.get_visit_s = lambda site: MEAN_VISIT_S * simulation.random.uniform(0.4, 1.6)
+    simulation.loop.run_for(5 * MEAN_VISIT_S)
+    records = collect_records(simulation, 8 * MEAN_VISIT_S)
+    return sum(x.visit.train_s for x in records if x.visit) / (8 * MEAN_VISIT_S), records
+
+
+def test_visits_of_unpredictable_length_use_the_depth_and_keep_their_shares():
+    computing_count, records = measure_unequal_visits(40, 16)
+    assert computing_count >= 0.85 * 17
+    assert fmean(get_age(record) for record in records if record.visit) <= 1.1 * 17
+    counts = Counter(list_authors(records, Kind.UPDATE))
+    assert len(counts) == 40 and max(counts.values()) - min(counts.values()) <= 2
+
+
+def test_notices_that_an_acceptor_loses_go_to_another():
+    def drop_notices(simulation):
+        for site in simulation.list_acceptors()[:3]:
+            simulation.hosts[site].engine.context.network._handlers[ReadyNotice] = []
+
+    computing_count, _ = measure_unequal_visits(40, 16, drop_notices)
+    assert computing_count >= 0.6 * 17
+
+
+@pytest.mark.parametrize("has_old_site", [False, True])
+def test_turns_follow_the_tour_while_a_site_lacks_the_notices(monkeypatch, has_old_site):
+    extensions = iter([AdvertisementExtensions()] * has_old_site)
+    monkeypatch.setattr(
+        link_state,
+        "AdvertisementExtensions",
+        lambda **fields: next(extensions, AdvertisementExtensions(**fields)),
+    )
+    _, records = measure_unequal_visits(12, 8)
+    authors = [record.author for record in records if record.kind in (Kind.UPDATE, Kind.PASS)]
+    assert len(authors) > 24
+    assert (authors[12:] == authors[:-12]) == has_old_site
