@@ -27,7 +27,7 @@ SITE_COUNT_BY_UPLINK_MBIT_S = {20: 83, 50: 65, 100: 166, 300: 120, 1000: 166}
 SITE_COUNT_BY_SLOWDOWN = {1.0: 522, 2.0: 66, 8.0: 12}
 # Of unequal regions, the largest has about this many times the sites of the smallest.
 REGION_SIZE_RATIO = 6
-BACKBONE_CHORD_COUNT = 2
+BACKBONE_CHORD_COUNT, MIN_BACKBONE_MBIT_S = 2, 100
 # Faults fall between these shares of the run, and last for a time in this range.
 FAULT_PERIOD, FAULT_DURATION_RANGE_S = (0.1, 0.85), (3, 20)
 # Each kind and target has the same probability. None stands for a random site.
@@ -87,7 +87,7 @@ def create_links(generator, sites, regions, slow_link_mbit_s):
     if slow_link_mbit_s is None:
         ends, chord_count = regions, round(INTER_REGION_LINKS_PER_SITE * len(sites)) - len(regions)
     else:
-        ends, chord_count = [list_fastest_sites(sites, x) for x in regions], BACKBONE_CHORD_COUNT
+        ends, chord_count = [list_backbone_sites(sites, x) for x in regions], BACKBONE_CHORD_COUNT
         slow_sites = ends.pop(len(regions) // 2)
         add_link(generator.choice(slow_sites), generator.choice(ends), slow_link_mbit_s)
     for index, region in enumerate(ends):
@@ -103,9 +103,9 @@ def create_links(generator, sites, regions, slow_link_mbit_s):
     return links
 
 
-def list_fastest_sites(sites, region):
-    max_rate = max(sites[index]["uplink_mbit_s"] for index in region)
-    return [index for index in region if sites[index]["uplink_mbit_s"] == max_rate]
+def list_backbone_sites(sites, region):
+    fast_sites = [index for index in region if sites[index]["uplink_mbit_s"] >= MIN_BACKBONE_MBIT_S]
+    return fast_sites or region
 
 
 def create_faults(generator, sites, links, count, duration_s):
