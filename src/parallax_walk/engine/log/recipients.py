@@ -1,13 +1,12 @@
 """Which sites keep the log, and so get every record and staged diff."""
 
-import math
-
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.pacing import get_pace
 from parallax_walk.protocol import backups
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.saves import get_diff_hash
+from parallax_walk.protocol.saves import WEIGHT_COPY_COUNT, get_diff_hash
+from parallax_walk.walk.state import decode_walk_state
 
 # The share of an acceptor's link that the diffs may take.
 MAX_LINK_SHARE = 0.75
@@ -77,14 +76,20 @@ def is_spare_acceptor(context: Context, chain: Chain, site: int) -> bool:
     is_lagging = topology.has_lagging_log(site) and has_log(context, chain)
     if not (is_lagging or is_outpaced(context, chain, site)):
         return False
-    faster_voters = [
-        voter
-        for voter in filter(topology.is_present, chain.get_voters())
-        if voter.site in view.durable
-        and not topology.has_lagging_log(voter.site)
-        and (is_lagging or get_rate(voter.site) > get_rate(site))
-    ]
-    return all(has_quorum(record, faster_voters) for record in (chain.anchor, chain.tail))
+    faster_sites = {
+        other
+        for other in list_log_sites(chain) & view.durable
+        if not topology.has_lagging_log(other) and (is_lagging or get_rate(other) > get_rate(site))
+    }
+    # Saves wait for downloads while too few sites keep the log, so a burst does not justify that.
+    is_keeper = len(faster_sites) < WEIGHT_COPY_COUNT and not has_full_log(context)
+    if is_keeper and not is_lagging and has_log(context, chain):
+        tail = chain.tail
+        elapsed_s = (tail.walk_time_ms - tail.published.walk_time_ms) / 1000
+        if (tail.step - tail.published.step) * tail.diff_size <= elapsed_s * get_rate(site):
+            return False
+    voters = [x for x in chain.get_voters() if x.site in faster_sites and topology.is_present(x)]
+    return all(has_quorum(record, voters) for record in (chain.anchor, chain.tail))
 
 
 def is_outpaced(context: Context, chain: Chain, site: int) -> bool:
@@ -102,5 +107,9 @@ def _estimate_interval_s(context: Context, chain: Chain) -> float:
     """The record's own estimate follows the start of a walk with lookahead too slowly."""
     tail, member_count = chain.tail, len(context.topology.static_view.members)
     depth = min(context.manifest.training.get_lookahead_depth(tail.update_count), member_count - 1)
-    planned_ms = MAX_INTERVAL_RATIO * tail.typical_visit_ms / (depth + 1) if depth else math.inf
+    if not depth:
+        return tail.typical_interval_ms / 1000
+    # A short visit is a small part of the turnaround, which sets the rate.
+    turnaround_ms = decode_walk_state(chain.entries[-1].walk_state).typical_turnaround_ms
+    planned_ms = MAX_INTERVAL_RATIO * max(turnaround_ms, tail.typical_visit_ms) / (depth + 1)
     return min(tail.typical_interval_ms, planned_ms) / 1000
