@@ -37,6 +37,7 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.messages import Advertisements, decode_message
 from parallax_walk.engine.routing import network
+from parallax_walk.overlay import background_share
 from parallax_walk.overlay.router import Envelope
 from parallax_walk.testbed.scenario import load_scenario
 from parallax_walk.testbed.simulator import host, links, simulation, trainer
@@ -228,6 +229,7 @@ def scale_engine(scale):
             for constant in SCALED_CONSTANTS.intersection(vars(module)):
                 setattr(module, constant, getattr(module, constant) // scale)
     host.COMPUTE_S_PER_PARAMETER *= scale
+    background_share.MAX_BURST_SIZE //= scale
 
 
 def create_sparse_update(changed_count, weights, site, data_position):

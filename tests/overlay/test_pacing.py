@@ -169,3 +169,15 @@ def test_control_queue_is_bounded_and_discarding_frees_everything():
     site.scheduler.discard_frames(link.queue)
     assert site.counters["frames_dropped_link_down"] == 4
     assert site.scheduler.bulk_size == link.queue.control_size == 0
+
+
+@pytest.mark.parametrize(("priority", "expected_share"), [(3, 0.0), (4, 0.25)])
+def test_version_gets_a_share_of_a_link_that_checkpoints_keep_full(priority, expected_share):
+    site = SimulatedSite(20)
+    link = SimulatedLink(site, 20)
+    link.send_frames(priority, count=400)
+    link.send_frames(24, count=200)
+    site.run_until()
+    priorities = [frame[0] for _, frame in link.arrivals]
+    assert 24 not in priorities[:80]
+    assert priorities[100:400].count(24) / 300 == pytest.approx(expected_share, abs=0.01)

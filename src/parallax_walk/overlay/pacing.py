@@ -1,4 +1,4 @@
-"""The send scheduler: strict priority across all links, paced to the declared rates.
+"""The send scheduler: priority across all links, paced to the declared rates.
 
 Pacing keeps the queue in this process, where an urgent frame can still overtake. Each rate is
 modeled by the time at which the bytes written so far will have left; the scheduler keeps that
@@ -11,6 +11,11 @@ from collections import Counter, deque
 from collections.abc import Callable
 from typing import Protocol
 
+from parallax_walk.overlay.background_share import (
+    DUE_PRIORITY,
+    MIN_BACKGROUND_PRIORITY,
+    BackgroundShare,
+)
 from parallax_walk.overlay.framing import (
     CONTROL_PRIORITY,
     MAX_FRAGMENT_SIZE,
@@ -90,10 +95,20 @@ class SendQueue:
         self.rate = rate
         self.frames: dict[int, deque[_QueuedFrame]] = {}
         self.control_size = self.bulk_size = 0
+        self.background = BackgroundShare()
 
-    def get_urgency(self) -> tuple[int, int]:
+    def choose_priority(self) -> tuple[float, int]:
+        """Return the rank and the priority of the next fragment."""
         priority = min(self.frames)
-        return priority, self.frames[priority][0].sequence
+        if self.background.is_due and priority > DUE_PRIORITY:
+            priorities = (item for item in self.frames if item >= MIN_BACKGROUND_PRIORITY)
+            if (background_priority := min(priorities, default=None)) is not None:
+                return DUE_PRIORITY, background_priority
+        return priority, priority
+
+    def get_urgency(self) -> tuple[float, int]:
+        rank, priority = self.choose_priority()
+        return rank, self.frames[priority][0].sequence
 
 
 class Scheduler:
@@ -170,7 +185,7 @@ class Scheduler:
         self._set_timer(now, is_batch_full=batch_size >= _MAX_BATCH_SIZE)
 
     def _send_fragment(self, queue: SendQueue, allowance: float, earliest_start: float) -> int:
-        priority = min(queue.frames)
+        _, priority = queue.choose_priority()
         frame = queue.frames[priority][0]
         start = frame.offset
         frame.offset += int(max(_MIN_FRAGMENT_SIZE, min(MAX_FRAGMENT_SIZE, allowance)))
@@ -180,6 +195,8 @@ class Scheduler:
             self._counters["frames_sent"] += 1
         fragment = encode_fragment(priority, memoryview(frame.data)[start : frame.offset], is_final)
         self._write_fragment(queue, fragment, earliest_start)
+        has_background = max(queue.frames, default=0) >= MIN_BACKGROUND_PRIORITY
+        queue.background.record_bytes(priority, len(fragment), has_background)
         return len(fragment)
 
     def _write_fragment(self, queue: SendQueue, fragment: bytes, earliest_start: float) -> None:

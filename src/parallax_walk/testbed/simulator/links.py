@@ -5,12 +5,17 @@ A silent cut holds frames back, as TCP does, until it heals or the connection ti
 
 import math
 from collections.abc import Callable, Iterable, Mapping, Set
-from heapq import heappop, heappush
+from heapq import heapify, heappop, heappush
 from itertools import count
 from random import Random
 from typing import NamedTuple
 
 from parallax_walk.engine.site import SiteEngine
+from parallax_walk.overlay.background_share import (
+    DUE_PRIORITY,
+    MIN_BACKGROUND_PRIORITY,
+    BackgroundShare,
+)
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.liveness import (
     BASE_TIMEOUT_S,
@@ -56,9 +61,23 @@ class Endpoint:
         self.cut_count = 0
         self.held_frames: list[tuple[int, bytes]] = []
         self.bulk_queue: list[tuple[int, int, bytes]] = []
+        self.background = BackgroundShare()
         self.is_sending = False
         self.is_dialing = False
         self.timeout_id: int | None = None
+
+    def pop_bulk_frame(self) -> bytes:
+        queue = self.bulk_queue
+        waiting = [item for item in queue if item[0] >= MIN_BACKGROUND_PRIORITY]
+        if waiting and self.background.is_due and queue[0][0] > DUE_PRIORITY:
+            queue.remove(item := min(waiting))
+            heapify(queue)
+        else:
+            item = heappop(queue)
+        priority, _, frame = item
+        has_background = len(waiting) > (priority >= MIN_BACKGROUND_PRIORITY)
+        self.background.record_bytes(priority, len(frame), has_background)
+        return frame
 
 
 class SimulatedLinks:
@@ -163,7 +182,7 @@ class SimulatedLinks:
         endpoint.is_sending = bool(endpoint.bulk_queue)
         if not endpoint.bulk_queue or endpoint.connection_id is None:
             return
-        now, frame = self._loop.now, heappop(endpoint.bulk_queue)[2]
+        now, frame = self._loop.now, endpoint.pop_bulk_frame()
         sent_at = now + len(frame) / endpoint.bytes_per_s
         for idle_at, site in (
             (self._egress_idle_at, endpoint.site),
