@@ -43,7 +43,9 @@ class SuspensionMonitor:
         """Call this when the process resumes. `polled_at` is the time of its previous poll."""
         now = self._get_time()
         duration_s, run_s = now - polled_at, polled_at - self._resumed_at
-        if run_s >= min(duration_s, STABLE_RUN_S):
+        # An unstable site stays so for a whole stable run, since each change is flooded.
+        was_unstable = self._suspension_count >= MIN_SUSPENSION_COUNT
+        if run_s >= (STABLE_RUN_S if was_unstable else min(duration_s, STABLE_RUN_S)):
             self._suspension_count = 0
         self._suspension_count += 1
         self._resumed_at, self._duration_s = now, duration_s

@@ -12,11 +12,15 @@ from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
-from parallax_walk.protocol.chain import Proposal
+from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.inputs import ProposeChild, ProposeElected
 from parallax_walk.protocol.saves import get_diff_hash
 
 MAX_REPEAT_COUNT = 8
+# Under lookahead the token has normally moved on, and every author since the last certificate
+# repeats. The log then gets a repeat only after this multiple of the time that commits are known to
+# take, which includes this record's wait until its previous repeat.
+LOG_REPEAT_RATIO = 2.5
 
 
 class Proposer:
@@ -30,6 +34,7 @@ class Proposer:
         self._pending: Proposal | None = None
         self._sent_at = 0.0
         self._repeat_count = 0
+        self._proposed_at = self._commit_delay_s = 0.0
         # The sites that were reachable when the pending proposal was last sent.
         self._reachable: frozenset[int] = frozenset()
 
@@ -54,6 +59,7 @@ class Proposer:
             self.sender.send_proposal(Propose(proposal, is_repeat=False), route, update)
         on_sent()
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0
+        self._proposed_at, self._commit_delay_s = self._sent_at, _get_commit_delay_s(proposal.chain)
         self._reachable = context.topology.get_view().reachable
         context.log_event(
             events.Proposed(
@@ -70,8 +76,8 @@ class Proposer:
             )
         )
 
-    def repeat_proposal(self, proposal: Proposal) -> None:
-        destinations = _list_destinations(proposal)
+    def repeat_proposal(self, proposal: Proposal, destinations: set[int] | None = None) -> None:
+        destinations = destinations or _list_destinations(proposal)
         if has_log(self._context, proposal.chain):
             proposal = _shorten_proposal(proposal)
         self._context.network.multicast(destinations, Propose(proposal, is_repeat=True))
@@ -85,14 +91,25 @@ class Proposer:
             self._pending = None
             return
         reachable = self._context.topology.get_view().reachable
+        # A lost site may have been the relay to the acceptors, which then suspect nobody.
+        has_lost_site = not (reachable is self._reachable or self._reachable <= reachable)
         if now - self._sent_at >= timeouts.PROPOSAL_REPEAT_INTERVAL_S:
             self._sent_at = now
             self._repeat_count += 1
-        elif reachable is self._reachable or self._reachable <= reachable:
+        elif not has_lost_site:
             return
-        # A lost site may have been the relay to the acceptors, which then suspect nobody.
-        self._reachable = reachable
-        self.repeat_proposal(pending)
+        self._reachable, waited_s = reachable, now - self._proposed_at
+        receiver = pending.chain.tail.next_holder
+        if (
+            receiver is not None
+            and get_diff_hash(pending.chain.tail) is not None
+            and waited_s < LOG_REPEAT_RATIO * self._commit_delay_s
+            and not has_lost_site
+        ):
+            self.repeat_proposal(pending, {receiver.site})
+        else:
+            self._commit_delay_s = max(self._commit_delay_s, waited_s)
+            self.repeat_proposal(pending)
 
     def _send_record(
         self, proposal: Proposal, update: ChildWeights | None, is_elected: bool
@@ -124,6 +141,12 @@ class Proposer:
         return overdue_s >= 0 and overdue_s >= get_vote_delay_s(
             self._context.topology, self._replica.anchor
         )
+
+
+def _get_commit_delay_s(chain: Chain) -> float:
+    """Estimate the age of the oldest uncommitted record. The tail's parent may have been idle."""
+    count, lag_ms = chain.uncommitted_count, chain.tail.walk_time_ms - chain.anchor.walk_time_ms
+    return lag_ms / 1000 * (count - 2) / count if count > 2 else 0.0
 
 
 def _shorten_proposal(proposal: Proposal) -> Proposal:

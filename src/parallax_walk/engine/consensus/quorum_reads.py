@@ -5,9 +5,14 @@ from parallax_walk.engine.consensus.coordinator import get_round_interval_s
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.replica_view import QuorumRead
+from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.inputs import FinishReads, FinishRejoin, StartReadRound
 from parallax_walk.protocol.reads import is_read_confirmed
 from parallax_walk.protocol.startup import was_newest
+
+# While no quorum replies and no link changes, the interval between rounds grows by this factor, up
+# to the limit. Late replies still count, and further requests would only queue at the acceptors.
+BACKOFF_FACTOR, MAX_BACKOFF_S = 3, 2.25
 
 
 class QuorumReads:
@@ -20,6 +25,9 @@ class QuorumReads:
         self._round_started_at = float("-inf")
         self._progress_at = context.get_time()
         self._round_committee: object = None
+        # The least interval before the next round while the last has no quorum, and the number of
+        # links that were up at its start.
+        self._backoff_s, self._link_count = 0.0, 0
         self._is_round_scheduled = False
         self._checked_state: object = None
 
@@ -83,12 +91,31 @@ class QuorumReads:
             interval_s = min(
                 (read.retry_interval_s for read in self._reads), default=rejoin_interval_s
             )
-        if context.get_time() - self._round_started_at >= interval_s:
+        elapsed_s = context.get_time() - self._round_started_at
+        if elapsed_s >= interval_s:
+            if not self._update_backoff(elapsed_s):
+                return
             self._round_started_at, self._round_committee = context.get_time(), committee
             self._replica.apply_input(StartReadRound(context.create_id()))
         elif is_new and not self._is_round_scheduled:
             self._is_round_scheduled = True
             context.host.clock.call_later(interval_s, self._finish_round_delay)
+
+    def _update_backoff(self, elapsed_s: float) -> bool:
+        """Return whether a round may start `elapsed_s` after the last, and set the next backoff."""
+        state = self._replica.state
+        voters = (key for key, x in state.read_replies.items() if x.round_id == state.read_round_id)
+        is_same_committee = state.anchor.child_acceptors == self._round_committee
+        if not (state.read_round_id and is_same_committee) or has_quorum(state.anchor, voters):
+            self._backoff_s = 0.0
+        elif self._backoff_s or elapsed_s >= timeouts.READ_RETRY_INTERVAL_S:
+            link_count = self._context.network.count_links()
+            backoff_s = self._backoff_s if link_count == self._link_count else 0.0
+            if elapsed_s < backoff_s:
+                return False
+            backoff_s = BACKOFF_FACTOR * max(backoff_s, timeouts.READ_RETRY_INTERVAL_S)
+            self._backoff_s, self._link_count = min(backoff_s, MAX_BACKOFF_S), link_count
+        return True
 
     def _finish_round_delay(self) -> None:
         self._is_round_scheduled = False

@@ -12,6 +12,8 @@ from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, Branch, list_destina
 from parallax_walk.protocol.records import Holder, get_quorum_size
 
 RESEND_TIMEOUT_S, MAX_BACKOFF_EXPONENT = 1.0, 5
+# While no link has changed, a diff is late rather than lost, and the timeout is this much longer.
+STABLE_LINKS_FACTOR = 8
 # A process that owes this many receipts gets a diff only if the quorum needs it, or after the time.
 MAX_OWED_COUNT, OWED_TIMEOUT_S = 2, 30.0
 # A holder appends a diff that is still in transit only if its previous diff had a quorum's receipts
@@ -32,7 +34,7 @@ class DiffStager:
         # The processes that were sent the diff, and those that have checked it.
         self._recipients: set[Holder] = set()
         self._receipts: set[Holder] = set()
-        self._sent_at, self._resend_count = 0.0, 0
+        self._sent_at, self._resend_count, self._link_count = 0.0, 0, 0
         # When each diff was sent to a process that has not sent its receipt.
         self._owed_times: dict[Holder, list[float]] = {}
         # The sites whose receipts for the newest diff showed that their logs are up to date.
@@ -87,7 +89,7 @@ class DiffStager:
         if recipients:
             is_first_copy = not (self._recipients or self._resend_count)
             self._recipients.update(recipients)
-            self._sent_at = now
+            self._sent_at, self._link_count = now, context.network.count_links()
             for holder in recipients:
                 self._owed_times[holder].append(now)
             priorities = {site: ACCEPTOR_PRIORITY for site, _ in recipients if site != context.site}
@@ -154,8 +156,10 @@ class DiffStager:
     def _is_overdue(self, size: int) -> bool:
         context = self._context
         timeout_s = RESEND_TIMEOUT_S + 3 * context.network.estimate_transfer_s(context.site, size)
-        timeout_s *= 2 ** min(self._resend_count, MAX_BACKOFF_EXPONENT)
-        return context.get_time() - self._sent_at > timeout_s
+        factor = 2 ** min(self._resend_count, MAX_BACKOFF_EXPONENT)
+        if context.network.count_links() == self._link_count:
+            factor = min(STABLE_LINKS_FACTOR * factor, 2**MAX_BACKOFF_EXPONENT)
+        return context.get_time() - self._sent_at > factor * timeout_s
 
     def _receive_receipt(self, origin: int, receipt: DiffReceipt) -> None:
         topology = self._context.topology

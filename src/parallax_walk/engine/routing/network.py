@@ -59,6 +59,7 @@ class Network:
         self.bulk_times: dict[int, float] = {}
         self._trees: dict[tuple[int, int | None], PathTree] = {}
         self._tree_edges: object = None
+        self._link_count: tuple[object, int] = None, 0
         self._control_paths: dict[int, tuple[Path | None, float]] = {}
         self._shared_tree: SharedTree | None = None
         self._shared_tree_key: object = None
@@ -192,6 +193,12 @@ class Network:
             max_size = min(max_size, rate * URGENT_CHUNK_DURATION_S)
         size = int(max(MIN_CHUNK_SIZE, max_size))
         return [memoryview(blob)[start : start + size] for start in range(0, len(blob), size)]
+
+    def count_links(self) -> int:
+        """Return the number of live link ends. While it stays, a missing reply is probably late."""
+        if (edges := self.topology.get_view().edges) is not self._link_count[0]:
+            self._link_count = edges, sum(map(len, edges))
+        return self._link_count[1]
 
     def get_path(self, destination: int, size: int) -> Path | None:
         return self._get_tree(size, None).get_path(destination)
