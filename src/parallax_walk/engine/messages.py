@@ -1,6 +1,6 @@
 """The messages between sites, beside `protocol.messages`. Tags and field order are fixed."""
 
-from typing import get_args
+from typing import Annotated, get_args
 
 import msgspec
 
@@ -199,6 +199,16 @@ class FleetReply(Message, frozen=True, tag=101):
     report: MemberReport
 
 
+class RateProbeRequest(Message, frozen=True, tag=132):
+    """Asks a neighbor for a few `RateProbe` messages. Without them, its measured rate expires."""
+
+    frame_size: Annotated[int, msgspec.Meta(ge=0)]
+
+
+class RateProbe(Message, frozen=True, tag=133):
+    padding: bytes
+
+
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     ProtocolMessage
     | Advertisements
@@ -230,6 +240,8 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | VisitMessage
     | FleetRequest
     | FleetReply
+    | RateProbeRequest
+    | RateProbe
 )
 encode_message = msgspec.msgpack.Encoder().encode
 

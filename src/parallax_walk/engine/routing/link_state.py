@@ -8,6 +8,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Advertisements
 from parallax_walk.engine.routing.hint_limiter import HintLimiter
 from parallax_walk.engine.routing.neighbors import Neighbors
+from parallax_walk.engine.routing.rate_probes import RateProbes
 from parallax_walk.overlay.topology import (
     Advertisement,
     AdvertisementExtensions,
@@ -52,6 +53,7 @@ class LinkState:
         self._changed_at = context.get_time()
         self._differing_since: dict[int, float] = {}
         self._limiter = HintLimiter(context)
+        self._probes = RateProbes(context)
         context.network.subscribe(Advertisements, self._receive_advertisements)
 
     def advertise(self, **fields: Any) -> None:
@@ -59,6 +61,8 @@ class LinkState:
         throughput = self._context.network.throughput
         throughput.record_site_rate(self._topology.get_measured_rate(self._own.site))
         fields["slow_links"] = throughput.slow_links
+        if throughput.slow_links:
+            self._probes.poll()
         if fields.items() <= self._own_fields.items():
             self._limiter.withdraw_hints(fields.keys())
             return

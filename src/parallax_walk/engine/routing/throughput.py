@@ -62,6 +62,11 @@ class ThroughputMonitor:
         """Return whether this site's links have lately been measured as slow, or again."""
         return self._clock.get_time() - self._evidence_at < EVIDENCE_LIFETIME_S
 
+    def get_expiry_time(self, neighbor: int) -> float:
+        """Return when the measured rate from `neighbor` expires without new evidence."""
+        link = self._links.get(neighbor)
+        return link.expires_at if link else math.inf
+
     def has_new_single_link(self) -> bool:
         """Return whether one link, which paths avoid from now on, explains a recent delay."""
         return len(self._rates) == 1 and self._clock.get_time() - self._measured_at < RUN_TIMEOUT_S
