@@ -192,6 +192,12 @@ class Evaluations:
         visit_s = self._replica.anchor.typical_visit_ms / 1000
         return max(MIN_TIMEOUT_S, interval_s, 2 * visit_s) + 4 * self._weights.get_stall_timeout_s()
 
+    def _count_timeouts(self, elapsed_s: float) -> int:
+        """Every poll asks, and the exact timeout needs a search of all links."""
+        if elapsed_s < self._context.manifest.walk.publish_interval_s:
+            return 0
+        return int(min(LAST_TIMEOUT_COUNT, elapsed_s / self._get_timeout_s()))
+
     def _should_evaluate(self, current: Evaluation) -> bool:
         context, own_report = self._context, current.reports.get(self._context.site)
         if own_report is not None and own_report.measurement is not None:
@@ -201,11 +207,11 @@ class Evaluations:
         # The rank falls when evaluators stop, and also when this site's trainer becomes ready.
         if len(current.arrival_times_s) >= current.plan.evaluator_count:
             return False
-        now, timeout_s = context.get_time(), self._get_timeout_s()
+        now = context.get_time()
         if own_report is not None:
-            return now - current.failed_at >= timeout_s
+            return self._count_timeouts(now - current.failed_at) > 0
         # Each failure or abstention adds an evaluator. Each timeout adds as many as at first.
-        timeout_count = min(LAST_TIMEOUT_COUNT, int((now - current.started_at) / timeout_s))
+        timeout_count = self._count_timeouts(now - current.started_at)
         count = current.plan.evaluator_count * (1 + timeout_count)
         failure_count = sum(item.measurement is None for item in current.reports.values())
         abstention_count = len(current.reports) - len(current.arrival_times_s) - failure_count
