@@ -1,9 +1,12 @@
 """When the coordinator starts a witness round under lookahead, on a simulated clock."""
 
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.coordinator import get_round_interval_s
 from parallax_walk.protocol.messages import WitnessRequest
 from parallax_walk.protocol.records import Kind
 from tests.engine.test_diff_log import create_simulation
+from tests.simulator.scripted import ScriptedSimulation
 
 
 def test_round_that_covers_only_a_pass_is_followed_sooner():
@@ -31,3 +34,24 @@ def test_round_that_covers_only_a_pass_is_followed_sooner():
     assert simulation.loop.run_until(list_empty_rounds, 10)
     started_at, next_at = list_empty_rounds()[0]
     assert next_at - started_at < 0.75 * get_round_interval_s(engine.context)
+
+
+def test_publication_gets_its_round_at_once(monkeypatch):
+    # Rounds are then a second apart, as among 600 sites.
+    monkeypatch.setattr(timeouts, "ROUND_INTERVAL_PER_MEMBER_S", 1.0)
+    simulation = ScriptedSimulation(12, lookahead_depth=3, walk=WalkSettings(publish_interval_s=1))
+    replica = simulation.hosts[simulation.list_acceptors()[-1]].engine.replica
+    certified_times, delays_s = {}, {}
+
+    def record_certificate(records):
+        certified_times.setdefault(records[-1].published.step, simulation.loop.now)
+
+    def record_round(records):
+        step = records[-1].published.step
+        if step in certified_times:
+            delays_s.setdefault(step, simulation.loop.now - certified_times[step])
+
+    replica.add_commit_listener(record_certificate)
+    replica.add_witness_listener(record_round)
+    assert simulation.loop.run_until(lambda: len(delays_s) > 5, 40)
+    assert max(list(delays_s.values())[1:]) < 0.2

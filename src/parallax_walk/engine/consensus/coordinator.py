@@ -61,6 +61,7 @@ class Coordinator:
         self._round_started_at, self._round_weights_hash = -math.inf, b""
         self._round_keeper_count = self._round_kept_step = 0
         self._round_election_id = replica.anchor.election_id
+        self._round_published_step = replica.anchor.published.step
         self._was_round_transitional = False
         self._wakeup_at = self._requested_at = -math.inf
         self._last_request: object = None
@@ -150,6 +151,10 @@ class Coordinator:
 
     def _is_round_due(self, is_coordinator: bool) -> bool:
         context, state = self._context, self._replica.state
+        # Reads without `min_step` wait from the certificate of a publication until its round ends.
+        step = max(self._round_published_step, state.witnessed.published.step)
+        if is_coordinator and state.anchor.published.step > step:
+            return True
         has_news = is_coordinator and (
             state.anchor.rank > state.witnessed.rank or self._has_late_keepers()
         )
@@ -254,6 +259,7 @@ class Coordinator:
             is_empty = record.kind is Kind.PASS and record.weights_hash == self._round_weights_hash
             self._round_started_at = self._context.get_time()
             self._round_weights_hash = record.weights_hash
+            self._round_published_step = record.published.step
             self._round_keeper_count = request.keeper_count
             self._round_kept_step = get_kept_step(request)
             self._was_round_transitional = record.election_id != self._round_election_id or (
