@@ -1,13 +1,17 @@
 """When a holder closes the term, and whom it names. See docs/walk.md#acceptor-placement."""
 
+import dataclasses
+import math
 from collections.abc import Iterable, Sequence, Set
 from typing import NamedTuple
 
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.recipients import MAX_LINK_SHARE
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.committees import UNKNOWN_VOTER_ID
 from parallax_walk.protocol.records import Committee, Record, Voter, get_quorum_size
 from parallax_walk.walk import placement
+from parallax_walk.walk.view import NetworkView
 
 # With lookahead a term lasts this many visit deadlines, so that few diffs are staged twice.
 TERM_DEADLINE_COUNT = 2
@@ -53,6 +57,7 @@ def plan_committee(
     is_checked = has_learner and not is_idle and not parent.slot % placement.SPREAD_REBALANCE_SLOTS
     if sites is None and is_checked and learner is None:
         # Every diff crosses the links between the log's sites, so the nearest candidate is next.
+        view = _get_candidate_view(context, parent)
         rotated = placement.improve_committee(view, usable, True, parent.hash, slow_sites, 1)
         learner = rotated[-1] if rotated != usable else None
     elif sites is None and is_checked and learner is not None:
@@ -75,10 +80,23 @@ def _is_term_over(context: Context, parent: Record, sites: list[int]) -> bool:
     duration_ms = 0 if parent.closes_term else parent.walk_time_ms - parent.term_start_ms
     if duration_ms >= 1000 * TERM_DEADLINE_COUNT * context.manifest.walk.visit_deadline_s:
         return True
-    view, slow_sites = context.topology.get_view(), _SlowSites(context)
     return duration_ms >= MIN_TERM_DURATION_MS and sites != placement.improve_committee(
-        view, sites, False, parent.hash, slow_sites
+        _get_candidate_view(context, parent), sites, False, parent.hash, _SlowSites(context)
     )
+
+
+def _get_candidate_view(context: Context, parent: Record) -> NetworkView:
+    """Return a view in which the sites that would get no diffs as the learner are not durable.
+
+    Such a learner is never named, and no acceptor could be replaced while it waits.
+    """
+    view, get_rate = context.topology.get_view(), context.network.get_declared_path_rate
+    acceptors = {site for site, _ in parent.child_acceptors}
+    quorum_rate = sorted(map(get_rate, acceptors))[-get_quorum_size(len(acceptors))]
+    diff_rate = 1000 * parent.diff_size / (parent.typical_interval_ms or math.inf)
+    min_rate = min(quorum_rate, diff_rate / MAX_LINK_SHARE)
+    outpaced_sites = {site for site in view.durable if get_rate(site) < min_rate} - acceptors
+    return dataclasses.replace(view, durable=view.durable - outpaced_sites)
 
 
 class _SlowSites:
