@@ -8,6 +8,7 @@ from parallax_walk.engine.messages import LedgerRows, decode_message, encode_mes
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.overlay.framing import MAX_FRAME_SIZE
 from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.storage.encoded_rows import encode_row
 from tests.protocol.chains import append_record, create_started_chain
 
 
@@ -16,7 +17,7 @@ def test_long_reply_takes_less_than_half_of_its_size():
     for _ in range(40):
         chain = append_record(chain)
     rows = [LedgerRow(entry.record, None) for entry in chain.entries]
-    payload = encode_message(encode_reply(rows))
+    payload = encode_message(encode_reply(list(map(encode_row, rows))))
     assert decode_reply(decode_message(payload)) == rows
     assert len(payload) < len(encode_message(LedgerRows(rows))) / 2
 

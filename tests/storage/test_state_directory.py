@@ -10,6 +10,7 @@ import pytest
 from parallax_walk.engine.ledger.stored_rows import read_requested_rows
 from parallax_walk.errors import ConfigurationError, CorruptDataError, StorageError
 from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.storage.encoded_rows import encode_row
 from parallax_walk.storage.ledger_reader import read_ledger
 from parallax_walk.storage.state_directory import StateDirectory, ensure_store_id
 from tests.protocol.chains import create_started_chain
@@ -124,4 +125,5 @@ def test_row_that_is_damaged_while_the_store_is_open_is_withheld_alone(tmp_path)
             database.execute("UPDATE ledger SET row = ? WHERE slot = 3", (damaged,))
         with pytest.raises(CorruptDataError, match="slot 3 does not match its checksum"):
             store.read_rows(1, 100)
-        assert read_requested_rows(store, [range(1, 100)], 100) == [*ROWS[:2], *ROWS[3:]]
+        expected = [encode_row(row) for row in (*ROWS[:2], *ROWS[3:])]
+        assert read_requested_rows(store, [range(1, 100)], 100) == expected

@@ -30,6 +30,7 @@ def draw_call(random):
             *3 * [("write_batch", {name: random.randbytes(4)}, rows)],
             ("read_value", name),
             ("read_rows", slot, random.randrange(5)),
+            ("read_encoded_rows", slot, random.randrange(5)),
             ("find_ledger_gaps", range(slot, random.randint(1, SLOT_COUNT + 3))),
             ("skip_ledger_gap", slot),
             ("truncate_ledger", slot, generation),

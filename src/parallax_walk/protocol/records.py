@@ -380,6 +380,28 @@ _FIELD_NAMES = Header.__struct_fields__ + Payload.__struct_fields__
 _PARTS_DECODER = msgspec.msgpack.Decoder(tuple[int, Header, Payload])
 
 
+class _HeaderStart(msgspec.Struct, array_like=True):
+    generation: int
+    slot: int
+    epoch: int
+    step: int
+    kind: Kind
+    parent_hash: bytes
+
+
+class _RecordStart(msgspec.Struct, array_like=True):
+    format_version: int
+    header: _HeaderStart
+
+
+_START_DECODER = msgspec.msgpack.Decoder(_RecordStart)
+
+
+def read_parent_hash(data: bytes) -> bytes:
+    """Decode only this field of a record's `data`. Format 1 raises msgspec.ValidationError."""
+    return _START_DECODER.decode(data).header.parent_hash
+
+
 def create_record(**fields: Any) -> Record:
     """Return the record with `fields`, which are those of `Header` and `Payload`."""
     return _encode_record(Header(**_pop_header_fields(fields)), Payload(**fields), {})

@@ -28,6 +28,7 @@ from parallax_walk.storage.continuity import (
     ContinuityMarkers,
     create_reboot_marker,
 )
+from parallax_walk.storage.encoded_rows import EncodedRow, encode_row, parse_row
 from parallax_walk.storage.layout import decode_stored
 from parallax_walk.storage.ledger_gaps import find_gaps
 from parallax_walk.storage.marker_files import MarkerFiles
@@ -209,6 +210,14 @@ class StateDirectory:
         return self._ledger_end
 
     def read_rows(self, first_slot: int, limit: int) -> list[LedgerRow]:
+        return [decode_row(*item) for item in self._select_rows(first_slot, limit)]
+
+    def read_encoded_rows(self, first_slot: int, limit: int) -> list[EncodedRow]:
+        items = self._select_rows(first_slot, limit)
+        return [parse_row(*item) or encode_row(decode_row(*item)) for item in items]
+
+    def _select_rows(self, first_slot: int, limit: int) -> list[tuple[int, bytes, bytes]]:
+        """Return the slot, the record's hash and the data of each row."""
         with self._translate_errors():
             stored_rows = self._database.execute(
                 "SELECT slot, generation, hash, row, checksum FROM ledger WHERE slot >= ? "
@@ -218,7 +227,7 @@ class StateDirectory:
         for stored_row in stored_rows:
             if stored_row != append_checksum(*stored_row[:-1]):
                 raise CorruptDataError(f"ledger slot {stored_row[0]} does not match its checksum")
-        return [decode_row(slot, key, data) for slot, _, key, data, _ in stored_rows]
+        return [(slot, key, data) for slot, _, key, data, _ in stored_rows]
 
     def find_ledger_gaps(self, slots: range) -> list[range]:
         execute = self._database.execute

@@ -6,6 +6,7 @@ from typing import Protocol
 from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.storage.encoded_rows import EncodedRow
 
 
 class MissingBlobError(StorageError):
@@ -39,6 +40,9 @@ class Store(Protocol):
         """Return the last slot of the ledger's gapless prefix."""
 
     def read_rows(self, first_slot: int, limit: int) -> list[LedgerRow]: ...
+
+    def read_encoded_rows(self, first_slot: int, limit: int) -> list[EncodedRow]:
+        """Like `read_rows`, for callers that need only the bytes and the hashes."""
 
     def find_ledger_gaps(self, slots: range) -> list[range]:
         """Return the parts of `slots` that have no row, and that retention has not passed."""

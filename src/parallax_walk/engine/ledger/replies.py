@@ -7,6 +7,7 @@ from parallax_walk.engine.messages import LedgerRows
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.overlay.framing import MAX_FRAME_SIZE
 from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.storage.encoded_rows import EncodedRow
 
 # Fewer rows save too few bytes for the time that a compressor takes to start.
 MIN_COMPRESSED_ROW_COUNT = 16
@@ -14,10 +15,11 @@ MIN_COMPRESSED_ROW_COUNT = 16
 _DECODER = msgspec.msgpack.Decoder(list[LedgerRow])
 
 
-def encode_reply(rows: list[LedgerRow]) -> LedgerRows:
+def encode_reply(rows: list[EncodedRow]) -> LedgerRows:
+    data = msgspec.msgpack.encode([msgspec.Raw(row.data) for row in rows])
     if len(rows) < MIN_COMPRESSED_ROW_COUNT:
-        return LedgerRows(rows)
-    return LedgerRows([], zstandard.compress(msgspec.msgpack.encode(rows), level=1))
+        return LedgerRows(_DECODER.decode(data))
+    return LedgerRows([], zstandard.compress(data, level=1))
 
 
 def decode_reply(reply: LedgerRows) -> list[LedgerRow]:

@@ -9,6 +9,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import CorruptDataError
 from parallax_walk.protocol.forks import has_other_election, has_same_election
 from parallax_walk.protocol.records import LedgerRow, Record
+from parallax_walk.storage.encoded_rows import EncodedRow
 from parallax_walk.storage.store import Store
 
 MAX_ROW_COUNT = 256
@@ -73,14 +74,15 @@ class LedgerScanner:
         """
         stop = min(self._store.get_ledger_end(), self._linked_slot + PRUNING_ROW_COUNT) + 1
         slots, self._linked_slot = range(self._linked_slot, stop), stop - 1
-        earlier_rows = read_slots(self._store, self._earlier_slots, PRUNING_ROW_COUNT)
+        earlier_rows = _read_encoded_slots(self._store, self._earlier_slots, PRUNING_ROW_COUNT)
         is_last_batch = len(earlier_rows) < PRUNING_ROW_COUNT
         stop = self._earlier_slots.stop
-        self._earlier_slots = range(stop if is_last_batch else earlier_rows[-1].record.slot, stop)
-        for parent, child in (*pairwise(read_slots(self._store, slots)), *pairwise(earlier_rows)):
-            is_adjacent = child.record.slot == parent.record.slot + 1
-            if is_adjacent and child.record.parent_hash != parent.record.hash:
-                return parent, child
+        self._earlier_slots = range(stop if is_last_batch else earlier_rows[-1].slot, stop)
+        rows = _read_encoded_slots(self._store, slots, len(slots))
+        for parent, child in (*pairwise(rows), *pairwise(earlier_rows)):
+            if child.slot == parent.slot + 1 and child.parent_hash != parent.hash:
+                parent_row, child_row = self._store.read_rows(parent.slot, 2)
+                return parent_row, child_row
         return None
 
     def remove_displaced_rows(self, run: Sequence[LedgerRow]) -> bool:
@@ -156,16 +158,21 @@ def read_slots(store: Store, slots: range, limit: int | None = None) -> list[Led
     return [row for row in rows if row.record.slot in slots]
 
 
-def read_requested_rows(store: Store, gaps: Sequence[range], limit: int) -> list[LedgerRow]:
+def _read_encoded_slots(store: Store, slots: range, limit: int) -> list[EncodedRow]:
+    rows = store.read_encoded_rows(slots.start, len(slots[:limit]))
+    return [row for row in rows if row.slot in slots]
+
+
+def read_requested_rows(store: Store, gaps: Sequence[range], limit: int) -> list[EncodedRow]:
     """Return up to `limit` rows in `gaps`. A damaged row withholds no other."""
-    rows: list[LedgerRow] = []
+    rows: list[EncodedRow] = []
     for gap in gaps:
         try:
-            rows += read_slots(store, gap, limit - len(rows))
+            rows += _read_encoded_slots(store, gap, limit - len(rows))
         except CorruptDataError:
             for slot in gap[: limit - len(rows)]:
                 with suppress(CorruptDataError):
-                    rows += read_slots(store, range(slot, slot + 1))
+                    rows += _read_encoded_slots(store, range(slot, slot + 1), 1)
     return rows
 
 

@@ -7,6 +7,7 @@ from random import Random
 from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.storage.encoded_rows import EncodedRow, encode_row
 from parallax_walk.storage.ledger_gaps import find_gaps
 from parallax_walk.storage.store import MissingBlobError
 
@@ -147,6 +148,9 @@ class SimulatedDisk:
         self._check_readable()
         slots = sorted([slot for slot in self.rows if slot >= first_slot])
         return [self.rows[slot] for slot in slots[:limit]]
+
+    def read_encoded_rows(self, first_slot: int, limit: int) -> list[EncodedRow]:
+        return list(map(encode_row, self.read_rows(first_slot, limit)))
 
     def find_ledger_gaps(self, slots: range) -> list[range]:
         if self.rows and self._retention_slots is not None:
