@@ -24,6 +24,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.handoff.trace_token import DIRECTORY_VARIABLE, wrap_function
+from parallax_walk.engine.log.messages import TokenTail
 from parallax_walk.engine.messages import Propose, encode_message
 from parallax_walk.node.main import run_node
 
@@ -180,6 +181,7 @@ class PhaseTracer:
 
     def _send_message(self, function, network, destination, message):
         record = message.proposal.chain.tail if isinstance(message, Propose) else None
+        record = message.entry.record if isinstance(message, TokenTail) else record
         if record is None or record.author != network.site or record.slot <= self._sent_slot:
             return function(network, destination, message)
         times, self._sent_slot = read_thread_times(), record.slot

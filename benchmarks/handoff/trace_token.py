@@ -27,6 +27,7 @@ import numpy as np
 import uvloop
 
 from benchmarks.handoff.token_times import print_times
+from parallax_walk.engine.log.messages import TokenTail
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.routing.network import Network
 from parallax_walk.engine.site import SiteEngine
@@ -38,7 +39,7 @@ from parallax_walk.testbed.scenario import load_scenario
 DIRECTORY_VARIABLE = "TRACE_DIRECTORY"
 # The functions whose times are reported for the holder, callees included.
 TIMED_FUNCTIONS = (
-    "engine.site:SiteEngine._poll",
+    "engine.consensus.holder_role:HolderRole.poll",
     "engine.site:SiteEngine._advertise",
     "engine.site:SiteEngine._detect_congestion",
     "engine.routing.network:decode_message",
@@ -152,6 +153,8 @@ class Tracer:
         function(network, neighbor, frame, priority)
         fields = {"key": key, "neighbor": neighbor, "size": len(frame), "has_bulk": has_bulk}
         self._add_line(network, kind="send", time=counters[0], **fields)
+        if origin == network.site:
+            self._add_line(network, kind="author", time=counters[0], key=key)
         if origin == network.site and self._arrival is not None:
             self._add_turn(network, key, counters)
 
@@ -169,7 +172,10 @@ class Tracer:
 def get_proposal_key(frame):
     """Return the origin of `frame`, and a checksum of its payload if that is a proposal."""
     envelope = _ENVELOPE_DECODER.decode(frame)
-    is_proposal = envelope.payload[1] == Propose.__struct_config__.tag
+    is_proposal = envelope.payload[1] in (
+        Propose.__struct_config__.tag,
+        TokenTail.__struct_config__.tag,
+    )
     return envelope.origin, is_proposal and zlib.crc32(envelope.payload)
 
 
@@ -215,7 +221,7 @@ def print_trace(directory, scenario, from_s):
     texts = (path.read_bytes().rpartition(b"\n")[0] for path in directory.glob("*.trace"))
     lines = [line for text in texts for line in msgspec.json.Decoder().decode_lines(text)]
     receptions, transmissions, turns = {}, {}, []
-    authors = {line["key"]: line["site"] for line in lines if line["kind"] == "turn"}
+    authors = {line["key"]: line["site"] for line in lines if line["kind"] == "author"}
     for line in sorted(lines, key=lambda item: item["time"]):
         if line["kind"] == "receive":
             receptions.setdefault((line["key"], line["site"]), line)
@@ -223,7 +229,9 @@ def print_trace(directory, scenario, from_s):
             transmissions.setdefault((line["key"], line["site"], line["neighbor"]), line)
             if authors.get(line["key"]) == line["site"]:
                 transmissions.setdefault(line["key"], line)
-        elif from_s < line["time"] - start_time < scenario.duration_s - 1:
+        elif (
+            line["kind"] == "turn" and from_s < line["time"] - start_time < scenario.duration_s - 1
+        ):
             turns.append(line)
     delays_s = {frozenset((link.a, link.b)): link.rtt_ms / 2000 for link in scenario.links}
     turns = [turn for turn in turns if turn["parent_key"] in transmissions]

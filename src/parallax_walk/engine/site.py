@@ -29,6 +29,7 @@ from parallax_walk.engine.consensus.replacer import Replacer
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.rollback_evidence import RollbackEvidence
 from parallax_walk.engine.consensus.surveys import Surveys
+from parallax_walk.engine.consensus.token_tails import expand_token_tail
 from parallax_walk.engine.consensus.vote_delay import list_slow_required_sites
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.weight_keeper import WeightKeeper
@@ -42,7 +43,9 @@ from parallax_walk.engine.host import Host
 from parallax_walk.engine.ledger.sync import LedgerSync
 from parallax_walk.engine.log.diff_log import DiffLog
 from parallax_walk.engine.log.diff_pool import DiffPool
+from parallax_walk.engine.log.messages import TokenTail
 from parallax_walk.engine.log.staging import DiffStager
+from parallax_walk.engine.log.walk_speed import is_fast_walk
 from parallax_walk.engine.manifests import ManifestKeeper, load_newest_manifest
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.reservations.client import Reservations
@@ -65,6 +68,9 @@ from parallax_walk.walk.bounds import get_max_excluded_turns
 MAX_EXCLUSION_S = 120.0
 # The next witness round causes a poll, so an idle site waits this long for it instead of a tick.
 NEXT_ROUND_TIMEOUT_S = 1.5 * timeouts.MAX_ROUND_INTERVAL_S
+# A site of the log has about three events an update. In a fast walk, those within this time share
+# a poll. See journal/token-serial-path.md.
+MIN_LOG_POLL_INTERVAL_S = 0.012
 
 
 class SiteEngine:
@@ -85,6 +91,8 @@ class SiteEngine:
         self._host = host
         self._is_poll_requested = self._was_busy = self._was_yielding = False
         self._tick_at = float("inf")
+        # The earliest time of a requested poll, or 0 without a limit.
+        self._next_poll_at = 0.0
         self._polled_at, self._save_started_at = host.clock.get_time(), float("-inf")
         self._save_hashes: Set[bytes] = set()
         self._save_slot = 0
@@ -135,7 +143,7 @@ class SiteEngine:
         self._regenerator = Regenerator(
             context, replica, weights, watchdog, proposer, create_search()
         )
-        self._receiver = receiver = ReceiverRole(context, replica, weights, log)
+        self._receiver = ReceiverRole(context, replica, weights, log)
         self._start_weights = start_weights = StartWeights(context, replica, weights)
         self._distributor = Distributor(context, replica, weights, log, start_weights.receive_own)
         self._lookahead = Lookahead(context, replica, start_weights, stager, self.publisher)
@@ -144,12 +152,12 @@ class SiteEngine:
             replica,
             weights,
             proposer,
-            receiver,
             self.publisher,
             self._lookahead,
             reservations,
         )
         context.network.subscribe(Propose, self._receive_proposal)
+        context.network.subscribe(TokenTail, self._receive_token_tail)
 
     @property
     def storage_error(self) -> str | None:
@@ -201,8 +209,14 @@ class SiteEngine:
 
     def receive_frame(self, neighbor: int, frame: bytes) -> None:
         self.context.network.receive_frame(neighbor, frame)
-        if self._is_poll_requested and self._holder.can_append_at_once:
-            # A scheduled poll would follow all other input, such as the token's diff.
+        if not self._is_poll_requested:
+            return
+        # A scheduled poll would follow all other input, such as the token's diff.
+        if self._holder.can_append_at_once:
+            # Only a suspension must be advertised before the turn.
+            is_late = self._host.clock.get_time() - self._tick_at > MIN_TICK_DELAY_S
+            (self._poll if is_late else self._holder.poll)()
+        elif self._next_poll_at and self._holder.is_due:
             self._poll()
 
     def set_link_state(self, neighbor: int, is_up: bool) -> None:
@@ -232,14 +246,16 @@ class SiteEngine:
 
     def request_poll(self) -> None:
         if not self._is_poll_requested:
-            self._is_poll_requested = True
-            self._host.clock.call_later(
-                0, lambda: self._poll() if self._is_poll_requested else None
-            )
+            self._is_poll_requested, clock = True, self._host.clock
+            is_limited = self._next_poll_at > 0 and not self._holder.is_due
+            delay_s = max(0.0, self._next_poll_at - clock.get_time()) if is_limited else 0.0
+            clock.call_later(delay_s, lambda: self._poll() if self._is_poll_requested else None)
 
     def _poll(self) -> None:
-        self._is_poll_requested = False
+        self._is_poll_requested, self._next_poll_at = False, 0.0
         now = self._host.clock.get_time()
+        if self.diff_log.is_following and is_fast_walk(self.replica.latest.chain.tail):
+            self._next_poll_at = now + MIN_LOG_POLL_INTERVAL_S
         self._detect_suspension(now)
         self._detect_congestion(now)
         self._advertise()
@@ -445,6 +461,10 @@ class SiteEngine:
             *self._rebuilder.list_pinned_hashes(),
             *self.publisher.archive.get_pinned_hashes(),
         ]
+
+    def _receive_token_tail(self, origin: int, message: TokenTail) -> None:
+        if proposal := expand_token_tail(message, self.replica.committed):
+            self._receive_proposal(origin, Propose(proposal, is_repeat=False))
 
     def _receive_proposal(self, origin: int, message: Propose) -> None:
         replica, proposal = self.replica, message.proposal

@@ -2,7 +2,6 @@
 
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.proposer import Proposer
-from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.context import Context
@@ -36,7 +35,6 @@ class HolderRole:
         replica: Replica,
         weights: WeightStore,
         proposer: Proposer,
-        receiver: ReceiverRole,
         publisher: Publisher,
         lookahead: Lookahead,
         reservations: Reservations,
@@ -45,7 +43,6 @@ class HolderRole:
         self._replica = replica
         self._weights = weights
         self._proposer = proposer
-        self._receiver = receiver
         self._publisher = publisher
         self._lookahead = lookahead
         self._reservations = reservations
@@ -59,6 +56,11 @@ class HolderRole:
     @property
     def is_busy(self) -> bool:
         return self._turn is not None
+
+    @property
+    def is_due(self) -> bool:
+        """Whether the token is at this site, and so waits for its next poll."""
+        return self._turn is not None or holder.can_take_token(self._replica.state)
 
     @property
     def can_append_at_once(self) -> bool:

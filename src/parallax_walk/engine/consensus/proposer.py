@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.consensus.token_tails import create_token_tail
 from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.recipients import has_log, list_log_sites, list_recipient_sites
@@ -116,10 +117,13 @@ class Proposer:
     ) -> None:
         """Send the token, and then its record to the sites of the log, which have the others."""
         context, network, record = self._context, self._context.network, proposal.chain.tail
-        token, receiver = Propose(_shorten_proposal(proposal), False), record.next_holder
-        sites = list_recipient_sites(context, proposal.chain) - {context.site}
-        if receiver is not None and receiver.site != context.site:
+        receiver = record.next_holder
+        if receiver and receiver.site != context.site and (tail := create_token_tail(proposal)):
+            network.send(receiver.site, tail)
+        token = Propose(_shorten_proposal(proposal), False)
+        if receiver and receiver.site != context.site:
             network.send(receiver.site, token)
+        sites = list_recipient_sites(context, proposal.chain) - {context.site}
         diff_hash = get_diff_hash(record)
         if is_elected:
             network.multicast(

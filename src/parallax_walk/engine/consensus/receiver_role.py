@@ -7,6 +7,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import DiffLog
 from parallax_walk.engine.log.recipients import has_full_log, has_log, list_recipient_sites
+from parallax_walk.engine.log.walk_speed import is_fast_walk
 from parallax_walk.engine.log.weight_target import WeightTarget
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.weights.fetcher import ENCODED_BYTES_PER_S
@@ -25,8 +26,9 @@ from parallax_walk.walk.state import decode_walk_state
 # Sites that the token cannot reach before the next commit only need to hear that their visit is
 # near. They get this many certificates while they pass through the route.
 FAR_COMMIT_COUNT = 4
-# A certificate for a fast token goes to the site that it will reach in this time.
-COMMIT_LEAD_MS = 250
+# A certificate for a fast token goes to the sites that it will reach in this time, which verify it
+# before their turns. Those that were sent the previous one are left out, up to the count.
+COMMIT_LEAD_MS, MAX_LEAD_SITE_COUNT = 250, 16
 # A receiver of a staged diff waits for a round with enough keepers for this long, and for two
 # downloads of new acceptors. Otherwise hundreds of receivers would compete with those.
 KEEPER_TIMEOUT_S = 2.5
@@ -47,6 +49,8 @@ class ReceiverRole:
         self._log = log
         self._target = WeightTarget(context, weights, "save", COPY_PRIORITY)
         self._committed_records: list[Record] = []
+        # The slot of the last holder that this site has sent a certificate ahead of the token.
+        self._lead_slot = 0
         # Since when a save has been witnessed without its diff, or without progress of the keepers.
         self._unprotected_since, self._kept_step = math.inf, 0
         self._backlog_since, self._behind_until = math.inf, -math.inf
@@ -176,10 +180,12 @@ class ReceiverRole:
             *(record.author for record in self._committed_records),
         ]
         sites += chain.tail.next_holder[:1] if chain.tail.next_holder else ()
-        if chain.uncommitted_count > MAX_UNCOMMITTED_COUNT // 8:
+        if chain.uncommitted_count > MAX_UNCOMMITTED_COUNT // 8 or is_fast_walk(chain.tail):
             count = COMMIT_LEAD_MS // max(1, chain.tail.typical_interval_ms)
             count = min(count, MAX_UNCOMMITTED_COUNT // 2)
-            sites += Schedule(self._context, chain.entries[-1]).list_upcoming(count)[-1:]
+            previous_slot, self._lead_slot = self._lead_slot, chain.tail.slot + count
+            new_count = max(1, min(self._lead_slot - previous_slot, MAX_LEAD_SITE_COUNT))
+            sites += Schedule(self._context, chain.entries[-1]).list_upcoming(count)[-new_count:]
         return sites
 
     def _log_save(self, output: AcknowledgeSave) -> None:

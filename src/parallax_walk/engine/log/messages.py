@@ -2,7 +2,7 @@
 
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.messages import Message
-from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.records import Entry, Rank, Record
 
 
 class StagedChunk(Message, frozen=True, tag=70):
@@ -50,6 +50,13 @@ class GapRequest(Message, frozen=True, tag=74):
 
     first_slot: int
     last_slot: int
+
+
+class TokenTail(Message, frozen=True, tag=126):
+    """Precedes the proposal of `entry`, whose anchor has `anchor_rank`. See `token_tails`."""
+
+    anchor_rank: Rank
+    entry: Entry
 
 
 class DiffBackupRequest(Message, frozen=True, tag=75):
@@ -103,6 +110,7 @@ LogMessage = (
     | DiffRequest
     | DiffMissing
     | GapRequest
+    | TokenTail
     | DiffBackupRequest
     | WeightsBackupRequest
     | BackupStored
