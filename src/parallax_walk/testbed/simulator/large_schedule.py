@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.config.model import LookaheadDepth
+from parallax_walk.protocol.environment import BackupDesign
 from parallax_walk.testbed.scenario import Readers, Scenario
 from parallax_walk.testbed.simulator.schedule import (
     DELAY_TOLERANCES,
@@ -35,6 +36,8 @@ SITE_COUNTS = range(17, 27)
 DEPTHS: tuple[LookaheadDepth, ...] = (2, 4, 8, 12, 16, "auto", "auto", "auto")
 BACKUP_LOSS_KINDS: tuple[FaultKind, ...] = ("wipe", "restore", "remove_site", "disk_images")
 LOG_LOSS_PROBABILITY = 0.7
+# These weights are so small that snapshots are always quick, so DIFFS stands for slow ones too.
+BACKUP_DESIGNS = (*BackupDesign, BackupDesign.SNAPSHOTS, BackupDesign.SNAPSHOTS, BackupDesign.DIFFS)
 
 
 def draw_sweep_schedule(seed: int, site_count: int | None = None) -> Schedule:
@@ -119,4 +122,5 @@ def draw_large_schedule(
         max_clock_drift=random.choice([0.0, 0.0, 0.01, 0.3]),
         lookahead_depth=random.choice(DEPTHS),
         delay_tolerance=random.choice(DELAY_TOLERANCES[1:]),
+        backup_design=Random(f"backups {seed}").choice(BACKUP_DESIGNS),
     )

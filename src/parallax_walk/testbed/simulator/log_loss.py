@@ -6,6 +6,7 @@ from typing import Any
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.saves import get_diff_hash
 from parallax_walk.testbed.simulator import copies
+from parallax_walk.testbed.simulator.disk import CorruptedBlob
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector
 from parallax_walk.testbed.simulator.interventions import resolve_pauses
@@ -43,11 +44,12 @@ def lose_log_disks(simulation: Simulation, injector: FaultInjector) -> Iterator[
     members = list_members(simulation.manifest)
     if len(members) <= copies.MAX_FULL_LOG_MEMBER_COUNT:
         return
+    blobs = (blob for machine in simulation.machines for blob in machine.disk.blobs.values())
+    # A flipped bit in a backup is a lost disk, which the sites must notice by themselves.
+    if any(isinstance(blob, CorruptedBlob) for blob in blobs):
+        loop.run_for(copies.REPAIR_TIME_S)
     wait_for_backups(simulation)
     saved = [item for item in list_retained_saves(simulation) if get_diff_hash(item)]
-    # A bit that has flipped in a backup, unread so far, would be a further lost disk.
-    for machine in simulation.machines:
-        machine.disk.revert_corruption()
     sites = sorted(members & copies.list_log_sites(checker.history.witnessed))
     restarted = random.sample(sorted(members - set(sites)), random.randint(0, MAX_RESTART_COUNT))
 
