@@ -5,6 +5,7 @@ journal/diff-backups.md has the argument.
 
 import pytest
 
+from parallax_walk.engine.consensus import backup_writer
 from parallax_walk.engine.consensus.backup_tracker import BackupTracker
 from parallax_walk.engine.log.messages import DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.messages import LedgerRequest, Propose, TreeRequest
@@ -120,16 +121,33 @@ def test_only_site_with_a_disk_announces_the_loss_of_its_saves():
 
 def test_lost_diff_costs_no_update_before_the_last_snapshot():
     simulation = create_simulation(40, depth=24, backup_design=BackupDesign.DIFFS)
-    simulation.wait_for_saves(2 * SNAPSHOT_INTERVAL + 40 - get_saved_step(simulation))
+    simulation.wait_for_saves(2 * SNAPSHOT_INTERVAL + 1 - get_saved_step(simulation))
+    # The download starts after the round that saves its update, and ends before the next round.
+    step = simulation.checker.history.witnessed.step
+    assert simulation.loop.run_until(lambda: get_saved_step(simulation) > step, 2)
     simulation.cut_power(simulation.sites)
     sets = list_fatal_sets(simulation, get_saved_step(simulation))
     assert min(len(sets[step]) for step in range(1, SNAPSHOT_INTERVAL)) > MIN_DISK_COUNT
     for machine in simulation.machines:
+        machine.record_lost_files(simulation.loop.now)
         for name in [x for x in machine.disk.blobs if (parse_blob_name(x) or [0, 0])[1]]:
             del machine.disk.blobs[name]
     restart_without(simulation, list_keepers(simulation))
     assert simulation.expect_pause().cause is PauseCause.NO_WEIGHTS
     assert simulation.run_recover().entry.record.recovery.source_step >= 2 * SNAPSHOT_INTERVAL
+
+
+def test_receiver_that_keeps_the_log_has_another_site_store_its_snapshot(monkeypatch):
+    simulation = create_simulation(17, backup_design=BackupDesign.DIFFS)
+    traffic, keepers = Traffic(simulation), list_keepers(simulation)
+    monkeypatch.setattr(backup_writer, "SNAPSHOT_INTERVAL", 1)
+    for site in simulation.list_others(keepers):
+        simulation.hosts[site].engine._backup_writer._is_snapshot_due = lambda record: False
+    step = get_saved_step(simulation)
+    disk_count = count_fatal_disks(simulation, step)
+    simulation.wait_for_saves(30)
+    assert traffic.list_messages(WeightsBackupRequest)
+    assert count_fatal_disks(simulation, step) > disk_count
 
 
 def test_weights_that_can_be_abandoned_release_no_backup():

@@ -148,6 +148,20 @@ def test_saves_wait_for_lost_snapshots_only_if_those_are_required(design):
     assert any(sites for _, sites in list_rounds(simulation, 5))
 
 
+def test_site_that_has_the_snapshot_already_sends_a_receipt():
+    simulation = create_simulation(SITE_COUNT)
+    learner = simulation.hosts[list_keepers(simulation)[-1]].engine
+    committed, traffic = learner.replica.witnessed, Traffic(simulation)
+    site = list_snapshot_sites(simulation, committed.anchor)[0]
+    sender = learner._backup_writer._sender
+    traffic.is_lost = lambda site, neighbor, message: isinstance(message, SnapshotRequest)
+    sender._choose_site = lambda record: site
+    sender._build_weights(committed)
+    simulation.loop.run_for(0.1)
+    receipts = traffic.list_messages(BackupStored, site)
+    assert (committed.anchor.step, None) in [(item.step, item.base_hash) for item in receipts]
+
+
 def test_lost_receipt_costs_no_further_snapshot():
     simulation, lost = create_simulation(SITE_COUNT), []
     traffic = Traffic(simulation)

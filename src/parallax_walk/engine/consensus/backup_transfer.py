@@ -162,19 +162,30 @@ class _Incoming:
 
 
 class SnapshotReceiver:
-    """Takes one snapshot at a time. `BackupWriter` sends the receipt, as for any snapshot."""
+    """Takes one snapshot at a time."""
 
     def __init__(self, context: Context, replica: Replica, weights: WeightStore) -> None:
         self._context = context
         self._replica = replica
         self._files = weights.files
         self._incoming: _Incoming | None = None
+        # The record whose verified snapshot awaits its write.
+        self._unreported: Record | None = None
         context.network.subscribe(SnapshotNotice, self._receive_notice)
         context.network.subscribe(SnapshotChunk, self._receive_chunk)
 
     def poll(self) -> None:
         if self._incoming and self._context.get_time() - self._incoming.updated_at > IDLE_TIMEOUT_S:
             self._incoming = None
+
+    def pop_stored_record(self) -> Record | None:
+        """Return the last snapshot's record once it is on disk, where it may have been before."""
+        record, files = self._unreported, self._files
+        weights_hash = record.weights_hash if record else b""
+        if not (files.has_snapshot(weights_hash) and files.is_verified(weights_hash)):
+            return None
+        self._unreported = None
+        return record
 
     def _receive_notice(self, origin: int, notice: SnapshotNotice) -> None:
         if self._replica.learn_chain(notice.committed):
@@ -209,3 +220,5 @@ class SnapshotReceiver:
         elif record.rank[:2] == self._replica.anchor.rank[:2]:
             self._replica.add_label(create_label(record, record))
             self._files.save_snapshot(record.weights_hash, blob)
+            self._unreported = record
+            self._context.request_poll()

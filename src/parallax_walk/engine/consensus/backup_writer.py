@@ -9,7 +9,11 @@ from collections import deque
 
 from parallax_walk.engine.consensus.backup_checker import BackupChecker
 from parallax_walk.engine.consensus.backup_snapshots import supports_snapshots
-from parallax_walk.engine.consensus.backup_transfer import SnapshotReceiver, SnapshotSender
+from parallax_walk.engine.consensus.backup_transfer import (
+    SnapshotReceiver,
+    SnapshotSender,
+    list_outside_sites,
+)
 from parallax_walk.engine.consensus.coordinator import Coordinator
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
@@ -119,7 +123,9 @@ class BackupWriter:
                 self._send_receipt(stored, is_requested=True)
         else:
             target.committed = None
-        if self._replica.state.witnessed.step >= self._snapshot_step or (
+        if self._replica.state.witnessed.step >= self._snapshot_step and self._log.is_following:
+            self._delegate_snapshot()
+        elif self._replica.state.witnessed.step >= self._snapshot_step or (
             now - self._compacted_at > RELEASE_DELAY_S and self._has_excess_diffs()
         ):
             if stored := self._store_snapshot(self._compaction_target, self._replica.witnessed):
@@ -128,6 +134,15 @@ class BackupWriter:
                     self._snapshot_step = math.inf
         else:
             self._compaction_target.committed = None
+
+    def _delegate_snapshot(self) -> None:
+        """A receiver that keeps the log would add no disk, so it asks a nearby other site."""
+        context, self._snapshot_step = self._context, math.inf
+        sites = sorted(list_outside_sites(context, self._replica))
+        sites.sort(key=lambda site: context.network.get_cost_s(site, context.snapshot_size))
+        if sites:
+            site = context.random.choice(sites[: (len(sites) + 1) // 2])
+            context.network.send(site, WeightsBackupRequest(self._replica.committed))
 
     def _is_under_way(self, weights_hash: bytes) -> bool:
         weights = self._weights
@@ -154,9 +169,10 @@ class BackupWriter:
         if state.pending_saves is not self._saves:
             for record_hash, save in state.pending_saves.items():
                 record = save.entry.record
-                is_added = record_hash not in self._saves and self._add_record(record)
-                if is_added and self._is_snapshot_due(record):
-                    self._snapshot_step = record.step
+                if record_hash not in self._saves:
+                    self._add_record(record)
+                    if self._is_snapshot_due(record):
+                        self._snapshot_step = record.step
             self._saves = state.pending_saves
 
     def _is_snapshot_due(self, record: Record) -> bool:
@@ -164,7 +180,8 @@ class BackupWriter:
         return (
             update_count > 0
             and update_count % SNAPSHOT_INTERVAL == 0
-            and not self._log.is_following
+            and get_diff_hash(record) is not None
+            and needs_backups(self._replica.state, self._replica.environment)
             and not supports_snapshots(self._context, self._coordinator.find_coordinator())
         )
 
@@ -203,6 +220,10 @@ class BackupWriter:
     def _report_snapshot(self) -> None:
         """After a version or other complete weights, no save depends on the older diffs."""
         replica, files = self._replica, self._weights.files
+        if record := self._receiver.pop_stored_record():
+            self._report_file(record.step, record.weights_hash, None)
+            if files.last_snapshot_hash == record.weights_hash:
+                self._reported_hash = record.weights_hash
         if (weights_hash := files.last_snapshot_hash) == self._reported_hash:
             return
         self._reported_hash = weights_hash
