@@ -41,6 +41,11 @@ class TourOrder:
         rotated = chain(islice(sites, start, None), islice(sites, start))
         return (site for site in rotated if pending >> site & 1)
 
+    def iterate_predecessors(self, site: int) -> Iterator[int]:
+        """Yield the other sites backwards, once around the tour."""
+        index, sites = self.indexes.get(site, 0), self._sites
+        return (sites[index - offset] for offset in range(1, len(sites)))
+
     def count_pending_before(self, site: int, pending: int, previous: int | None) -> int:
         start, index = self._get_start_index(previous), self.indexes[site]
         between = self._prefixes[start] ^ self._prefixes[index]

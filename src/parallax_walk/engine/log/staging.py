@@ -56,6 +56,11 @@ class DiffStager:
         """Whether the first relays have a quorum's copies of the diff, whose receipts are due."""
         return self._is_within_transit_time() and self._has_quorum(self._relayed_sites)
 
+    @property
+    def is_leaving_site(self) -> bool:
+        """Whether `has_left_site` is true, or is expected after one link's round trip."""
+        return self._is_within_transit_time() and bool(self._sites_by_relay or self._relayed_sites)
+
     def require_staged(self, diff_hash: bytes, diff: bytes) -> bool:
         """Return whether a record may name `diff`. Callers repeat the call.
 

@@ -94,8 +94,7 @@ class EarlyTurn:
     def _awaits_successor(self, visit: EarlyVisit) -> bool:
         """The record names the next holder, who should be the first to have a result."""
         schedule = self._schedule
-        timeout_s = schedule.turnaround_s or visit.ready_at - visit.origin_at
-        expires_at = max(self._needed_at, visit.ready_at) + timeout_s
+        expires_at = max(self._needed_at, visit.ready_at) + schedule.turnaround_s
         if (
             schedule.depth < MIN_HOLDING_DEPTH
             or self._context.get_time() >= expires_at

@@ -55,7 +55,7 @@ class Lookahead:
         self._weights = weights
         self.stager = stager
         self._publisher = publisher
-        self.notices = ReadyNotices(context)
+        self.notices = ReadyNotices(context, replica)
         self._visit: EarlyVisit | None = None
         # The visit whose record is not known to be committed, and that record.
         self._proposed: tuple[EarlyVisit, Record] | None = None
@@ -119,9 +119,7 @@ class Lookahead:
         if self._visit is not None:
             self._prepare_turn(schedule)
         # During a series of removals the site passes at once, so its turn need not be deferred.
-        if (self._visit and self._visit.ready_at < math.inf) or (
-            self.has_discarded_visit and self.pass_count
-        ):
+        if self._is_result_due() or (self.has_discarded_visit and self.pass_count):
             self.notices.announce_result(schedule)
 
     def require_visit(self, chain: Chain) -> EarlyVisit | None:
@@ -151,6 +149,12 @@ class Lookahead:
             visit.was_proposed = True
             self._proposed = visit, record
         self._set_visit(None)
+
+    def _is_result_due(self) -> bool:
+        """Return whether a turn could take the result by the time that a notice of it arrives."""
+        if self._visit is None or self._visit.result is None:
+            return False
+        return self._visit.ready_at < math.inf or self.stager.is_leaving_site
 
     def _has_lookahead(self, tail: Record) -> bool:
         return self._context.manifest.training.get_lookahead_depth(tail.update_count) > 0

@@ -10,7 +10,7 @@ class ReadyNotice(Message, frozen=True, tag=130):
 
 
 class ReadySites(Message, frozen=True, tag=131):
-    """From an acceptor to a current or upcoming holder: the `walk_round` of each site's notice."""
+    """To a current or upcoming holder: the `walk_round` of each site's notice."""
 
     walk_rounds: dict[int, int]
 

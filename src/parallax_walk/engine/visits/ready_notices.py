@@ -7,6 +7,7 @@ import math
 from dataclasses import replace
 
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.visits.messages import ReadyNotice, ReadySites
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.walk.ready_sites import get_next_round
@@ -15,7 +16,10 @@ from parallax_walk.walk.state import WalkState
 # A site repeats its notice, to the next acceptor, until a record shows it. The interval doubles.
 MIN_REPEAT_INTERVAL_S, MAX_REPEAT_INTERVAL_S = 2.0, 16.0
 # An acceptor writes to the holder that is this many turns ahead, which the token reaches later.
-LEAD_TURN_COUNT = 8
+LEAD_TURN_COUNT = 6
+# A site also writes to this many sites before it on the tour. They are few links away, so that a
+# fast token does not leave the tour for want of a notice.
+PREDECESSOR_COUNT = 2
 # An acceptor sends the same notices to the same site again after this time.
 RESEND_INTERVAL_S = 1.0
 
@@ -23,8 +27,9 @@ RESEND_INTERVAL_S = 1.0
 class ReadyNotices:
     """Has the three roles: the site with a result, the acceptor, and the holder."""
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, replica: ReplicaView) -> None:
         self._context = context
+        self._replica = replica
         # The round of this site's last notice, and when it is repeated.
         self._own_round: int | None = None
         self._repeat_at, self._repeat_count = -math.inf, 0
@@ -50,6 +55,9 @@ class ReadyNotices:
             self._own_round, self._repeat_at, self._repeat_count = walk_round, now, 0
         if now < self._repeat_at or schedule.walk.ready_sites >> context.site & 1:
             return
+        if not self._repeat_count and schedule.prefers_ready_sites:
+            for site in schedule.list_predecessors(context.site, PREDECESSOR_COUNT):
+                context.network.send(site, ReadySites({context.site: walk_round}))
         if acceptors := self._rank_acceptors(schedule):
             acceptor = acceptors[self._repeat_count % len(acceptors)]
             context.network.send(acceptor, ReadyNotice(walk_round))
@@ -117,4 +125,5 @@ class ReadyNotices:
         for site, walk_round in message.walk_rounds.items():
             if 0 <= site < site_count:
                 self._received[site] = max(walk_round, self._received.get(site, 0))
-        self._context.request_poll()
+        if self._replica.latest.chain.tail.next_holder == self._context.holder:
+            self._context.request_poll()

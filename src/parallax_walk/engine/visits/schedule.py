@@ -178,6 +178,12 @@ class Schedule:
         """Return up to `count` sites with a result, in the order of their coming turns."""
         return list(islice(self._iterate_candidates(self.walk, self.walk.ready_sites, 1), count))
 
+    def list_predecessors(self, site: int, count: int) -> list[int]:
+        """Return up to `count` trainable sites before `site` on the tour of its next turn."""
+        tour = get_tour(self.walk, get_next_round(self.walk, site))
+        sites = self._context.tour_orders.get_order(tour).iterate_predecessors(site)
+        return list(islice(filter(self.view.trainable.__contains__, sites), count))
+
     def is_successor_undecided(self, walk: WalkState) -> bool:
         """Return whether the holder of `walk` has a choice of successors, and none has a result."""
         if not self.prefers_ready_sites or self._choose_holder(walk, 1) is not None:
