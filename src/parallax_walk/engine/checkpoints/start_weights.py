@@ -131,6 +131,9 @@ class StartWeights:
         if attempt is not None and (result := attempt.result):
             age = schedule.record.slot + distance - result.record.slot
             max_age = LATE_AGE_RATIO * (timing.checkpoint_distance + timing.cohort_size)
+            if timing.tail_distance is not None:
+                # The checkpoint is older than the weights at the end of its tail.
+                max_age = LATE_AGE_RATIO * (timing.tail_distance + 1)
             self._was_late = age > max_age and not self._was_late
             if not self._was_late:
                 return result
