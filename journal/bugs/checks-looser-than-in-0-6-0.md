@@ -13,7 +13,7 @@
 | The whole debt of a site that ever had a fault on a link | The exclusion ends 30 s after the fault, or when a measured rate must have expired. Delays that recur without an advertised fault still allow the whole debt, as documented | |
 | A congestion of 27 s, and an advertisement within 135 s on one seed | Both ends advertise within 45 s, and no path moves, on four seeds | [Advertised late](congested-link-advertised-late.md) |
 | Two failing seeds for a holder with slow uploads | None of four without privacy. With privacy, only if its result waited for a reservation | Open: 6 of 71 seeds take 46 to 159 s. Without privacy, none of 41 took over 33 s |
-| A slow relay for 30 s, on two seeds | Half of the rate from 10 s and 90% from 20 s, on four seeds | Open: 2 of 8 seeds have 90% from 10 s. The one that 0.6.0 required had passed by its seed |
+| A slow relay for 30 s, on two seeds | 90% of the rate from 20 s, on four seeds | Open: 2 of 8 seeds have 90% from 10 s, and one run had 42%. The one that 0.6.0 required had passed by its seed |
 | Eight tries, and 2 to 12 unplanned sites, for a short notice | One try, and 2 to 5. The next holder waits 0.2 s for the advertisement | |
 | No liveness check after a forged `grid_multiple` | A plain test, since that bug is fixed | |
 
