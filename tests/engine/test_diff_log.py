@@ -113,13 +113,14 @@ def test_receiver_stores_the_weights_itself_if_only_four_acceptors_have_them():
     )
     step = simulation.checker.chosen[-1].step + 10
 
-    def count_saves():
+    def list_saves():
         saved = simulation.checker.saved.values()
-        return sum(item.step > step and item.next_holder.site in others for item in saved)
+        return [item for item in saved if item.step > step and item.next_holder.site in others]
 
     # The checker counts the copies of each save.
-    assert simulation.loop.run_until(lambda: count_saves() >= 5, 10)
-    assert traffic.list_messages(WeightsRequest, others[0])
+    assert simulation.loop.run_until(lambda: len(list_saves()) >= 5, 10)
+    # A silenced acceptor that has fetched weights for its own save can be the fifth for another.
+    assert any(traffic.list_messages(WeightsRequest, x.next_holder.site) for x in list_saves())
 
 
 def test_checker_finds_a_save_on_four_disks(monkeypatch):
