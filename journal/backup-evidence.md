@@ -4,7 +4,7 @@
 
 Release 0.6.0 promised that the loss of every log disk loses no save. Real nodes broke that in two ways: [a save without a backup](bugs/save-without-a-backup.md), and
 [a backup that was lost and still counted](bugs/lost-backup-never-made-again.md). The rule was spread over the protocol's saves, a flag in its environment, the coordinator,
-the tracker and the receiver, and only the first was under traces. [Backups of diffs](diff-backups.md) has the design that this one repairs.
+the tracker and the receiver, and only the first was under traces. [Backups of diffs](diff-backups.md) has the design that this one repairs, and [round snapshots](round-snapshots.md) the one that followed.
 
 ## What is gated
 
@@ -47,7 +47,8 @@ A coordinator of 0.6.0 keeps its old rule, so the promise holds once all accepto
 ## The model
 
 `models/diff_backups.pml` now wipes, restores and removes disks outside the log, and lets the coordinator notice that late. The old model ran out of memory with two sites and two records.
-Late receipts only allow fewer rounds, so the new one has none, and it bounds the number of files. Two sites, three records and two losses take 6 million states. Each of its 13 mutants fails.
+We first left out late receipts, believing that they only allow fewer rounds, and bounded the number of files. A review found that [too loose](bugs/looser-checks-of-backups.md): a late receipt of a lost disk allows more.
+The model now keeps only the receipts that were sent, and lets a round use any of them. That covers every order of arrival with fewer states. Each of its 18 mutants fails.
 
 ## Tests that changed
 

@@ -106,9 +106,6 @@ class SimulatedDisk:
         self.blobs[name] = corrupted = CorruptedBlob(data)
         corrupted.original = getattr(blob, "original", blob)
 
-    def revert_corruption(self) -> None:
-        self.blobs = {name: getattr(blob, "original", blob) for name, blob in self.blobs.items()}
-
     def get_synced_blobs(self) -> dict[str, bytes]:
         blobs = dict(self.blobs)
         for name in self.unsynced_blob_names:

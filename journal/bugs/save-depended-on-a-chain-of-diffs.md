@@ -1,0 +1,16 @@
+# A save depended on a chain of single diffs, and gained no disk with age
+
+**Found by** a measurement of the disks that hold a save, and listed as a known issue of 0.6.0.
+
+**Symptom.** Above 16 members, the loss of the log and of the one or two backups of any earlier update lost all later saves, up to 128. In 0.5.0 each later receiver added a disk.
+
+**Cause.** Outside the log, only every 128th receiver stored complete weights. If that receiver kept the log itself, nobody did.
+
+**Fix.** [Each round stores its exact weights](../round-snapshots.md) at another site. Where the coordinator requests no snapshots, a receiver that keeps the log asks another site.
+
+**Cost.** One snapshot of traffic a round, and its time in the delay of a save. The design entry has the figures.
+
+**Still open.** Only one receiver of a round gets the weights, so the disk of another one does not keep its save alone. That is an expected failure in `tests/simulator/test_copy_checker.py`.
+
+**Tests.** `tests/engine/test_round_snapshots.py`, two former expected failures (`test_save_gains_disks_with_the_later_saves` and `test_recovery_keeps_the_saves_of_the_only_site_with_a_disk`),
+`test_receiver_that_keeps_the_log_has_another_site_store_its_snapshot`, and the trace `round_needs_a_snapshot`.
