@@ -172,8 +172,9 @@ def test_lost_receipt_costs_no_further_snapshot():
         return is_first
 
     traffic.is_lost = is_lost
-    rounds = list_rounds(simulation, 3)
-    assert lost and all(sites for _, sites in rounds) and get_longest_gap_s(rounds) < MAX_WAIT_S
+    start, rounds = (simulation.loop.now, []), list_rounds(simulation, 3)
+    assert lost and all(sites for _, sites in rounds)
+    assert get_longest_gap_s([start, *rounds]) < MAX_WAIT_S
 
 
 @pytest.mark.parametrize("design", DESIGNS)
