@@ -5,6 +5,7 @@ from contextlib import closing
 from unittest.mock import Mock
 
 import msgspec
+import psutil
 import pytest
 
 from parallax_walk.engine.ledger.stored_rows import read_requested_rows
@@ -127,3 +128,18 @@ def test_row_that_is_damaged_while_the_store_is_open_is_withheld_alone(tmp_path)
             store.read_rows(1, 100)
         expected = [encode_row(row) for row in (*ROWS[:2], *ROWS[3:])]
         assert read_requested_rows(store, [range(1, 100)], 100) == expected
+
+
+def test_database_is_read_in_order_before_sqlite_verifies_it(tmp_path, monkeypatch):
+    with closing(StateDirectory(tmp_path)) as store:
+        store.write_batch({"large": bytes(4 << 20)}, ())
+    read_sizes, connect = [], sqlite3.connect
+
+    def record_read_size(*arguments, **options):
+        read_sizes.append(psutil.Process().io_counters().read_chars)
+        return connect(*arguments, **options)
+
+    monkeypatch.setattr(sqlite3, "connect", record_read_size)
+    read_sizes.append(psutil.Process().io_counters().read_chars)
+    StateDirectory(tmp_path).close()
+    assert read_sizes[1] - read_sizes[0] >= (tmp_path / "state.db").stat().st_size

@@ -436,17 +436,25 @@ def _find_damage(path: Path) -> str | None:
             raise
         # Raises OSError if the cause is a failed read.
         for file_path in path.parent.glob(f"{path.name}*"):
-            with file_path.open("rb") as file:
-                while file.read(1 << 20):
-                    pass
+            _read_whole_file(file_path)
         return str(error)
     return None
+
+
+def _read_whole_file(path: Path) -> None:
+    with path.open("rb") as file:
+        while file.read(1 << 20):
+            pass
 
 
 def _verify_database(path: Path) -> None:
     with path.open("rb") as file:
         if os.pread(file.fileno(), 1, _WRITE_VERSION_OFFSET) > b"\x02":
             raise CorruptDataError("the header has an invalid write version")
+    # The integrity check reads single pages backwards, which gets no readahead from the kernel.
+    # A failed read matters only if SQLite needs that page.
+    with suppress(OSError):
+        _read_whole_file(path)
     if has_foreign_log(path):
         raise CorruptDataError("the write-ahead log does not continue the database file")
     # A writable connection would merge a write-ahead log from another time into the file.
