@@ -3,6 +3,7 @@
 import pytest
 
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.timeouts import REPLACEMENT_DELAY_S
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import UPGRADE_REMOVED_COUNT_KEY, WITNESS_KEY
@@ -164,3 +165,17 @@ def test_members_that_have_never_run_complete_the_quorum_after_a_blackout(monkey
         simulation.set_isolated([site], False)
     simulation.start_sites(simulation.sites)
     expect_saves_and_reads(simulation, 7)
+
+
+def test_acceptor_that_starts_late_does_not_postpone_the_replacement():
+    simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS)
+    late_site, loop = min(simulation.list_acceptors()), simulation.loop
+    simulation.cut_power(simulation.sites)
+    count = simulation.event_counts["caught_up"]
+    simulation.start_sites(simulation.list_others([late_site]))
+    assert loop.run_until(lambda: simulation.event_counts["caught_up"] == count + 23, 5)
+    loop.run_for(0.55 * REPLACEMENT_DELAY_S)
+    simulation.start_site(late_site)
+    assert loop.run_until(lambda: simulation.event_counts["committee_replaced"], 1.2)
+    expect_saves_and_reads(simulation, late_site)
+    assert simulation.event_counts["replacement_started"] == 1

@@ -48,6 +48,9 @@ class Replacer:
         self._needed_since = math.inf
         self._called_at = self._progress_at = self._quiet_until = self._fetch_started_at = -math.inf
         self._answer_count = 0
+        # The sites that were durable early in this acceptor's delay. Any other has only begun its
+        # own delay, so waiting for it would postpone the first candidacy with each start.
+        self._early_sites: frozenset[int] | None = None
         # The candidate to which this site has given way.
         self._rival: int | None = None
         # The ballots that this site has seen since the last success, and its calls that timed out.
@@ -82,6 +85,8 @@ class Replacer:
                 and self._rival not in self._context.topology.get_view().durable
             ):
                 self._withdraw(quiet_s=0)
+            if now <= self._needed_since + delay_s / 2 and self._replica.is_acceptor_site:
+                self._early_sites = self._context.topology.get_view().durable
             overdue_s = now - max(self._needed_since + delay_s, self._quiet_until)
             if overdue_s >= 0 and overdue_s >= self._get_rank_delay_s():
                 self.is_candidate = True
@@ -114,9 +119,10 @@ class Replacer:
     def _get_rank_delay_s(self) -> float:
         """Acceptors stand first, because they are well connected and likely have the weights."""
         acceptors, site = dict(self._replica.anchor.child_acceptors), self._context.site
+        durable = self._context.topology.get_view().durable
         rank = sum(
             (other not in acceptors, other) < (site not in acceptors, site)
-            for other in self._context.topology.get_view().durable
+            for other in durable & (self._early_sites or durable)
         )
         return 2 * timeouts.RANK_DELAY_S * min(rank, 3 * math.log2(1 + rank))
 
@@ -248,6 +254,7 @@ class Replacer:
 
     def _withdraw(self, quiet_s: float) -> None:
         self.is_candidate, self._parent, self._rival = False, None, None
+        self._early_sites = None
         self._unobtainable_hashes.clear()
         self._search.stop_search()
         self._quiet_until = self._context.get_time() + quiet_s
