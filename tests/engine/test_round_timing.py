@@ -55,3 +55,27 @@ def test_publication_gets_its_round_at_once(monkeypatch):
     replica.add_witness_listener(record_round)
     assert simulation.loop.run_until(lambda: len(delays_s) > 5, 40)
     assert max(list(delays_s.values())[1:]) < 0.2
+
+
+def test_round_for_a_waiting_reservation_delays_no_other(monkeypatch):
+    monkeypatch.setattr(timeouts, "ROUND_INTERVAL_PER_MEMBER_S", 1.0)
+    simulation = ScriptedSimulation(12, lookahead_depth=3, walk=WalkSettings())
+    simulation.cut_power(simulation.sites)
+    simulation.start_sites(simulation.sites)
+    rounds, commit_times, loop = [], {}, simulation.loop
+
+    def record_round(caller, request):
+        if isinstance(request, WitnessRequest):
+            rounds.append((loop.now, request.committed.anchor))
+
+    engine = simulation.hosts[0].engine
+    engine._calls.add_request_listener(record_round)
+    engine.replica.add_commit_listener(
+        lambda records: commit_times.update((record.slot, loop.now) for record in records)
+    )
+    simulation.wait_for_saves(5)
+    loop.run_for(1)
+    index = next(i for i, (_, record) in enumerate(rounds) if record.kind is Kind.MEMBERSHIP)
+    (started_at, record), (next_at, _) = rounds[index : index + 2]
+    certified_at = min(time for slot, time in commit_times.items() if slot > record.slot)
+    assert next_at < max(started_at + 0.25, certified_at) + 0.15

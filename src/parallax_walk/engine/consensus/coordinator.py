@@ -22,8 +22,8 @@ from parallax_walk.protocol.records import Kind, LedgerRow
 from parallax_walk.protocol.saves import WEIGHT_COPY_COUNT, get_kept_step
 from parallax_walk.protocol.state import get_remaining_lease_s
 
-# The first round after an election, a term or a wait that ended in a pass covers few updates or
-# none, so the next one follows sooner.
+# The first round after an election, a term, or a wait with a pass or a reservation's record covers
+# few updates or none, so the next one follows sooner.
 TRANSITION_INTERVAL_SHARE = 0.25
 # While a round waits for backups, this many later certificates are kept, one from each interval.
 MAX_ALTERNATIVE_COUNT = 32
@@ -256,7 +256,9 @@ class Coordinator:
     def _observe_request(self, caller: int, request: MemberRequest) -> None:
         if isinstance(request, WitnessRequest):
             record = request.committed.anchor
-            is_empty = record.kind is Kind.PASS and record.weights_hash == self._round_weights_hash
+            is_empty = record.kind in (Kind.PASS, Kind.MEMBERSHIP) and (
+                record.weights_hash == self._round_weights_hash
+            )
             self._round_started_at = self._context.get_time()
             self._round_weights_hash = record.weights_hash
             self._round_published_step = record.published.step
