@@ -331,6 +331,6 @@ in the first 26 s, from two or three sources. At most 9 of the 48 evaluations fi
 1. CPU time: about 1.5 core-seconds per update cap one host near 20 updates a second. About two thirds of it are the nodes'.
 2. A version's downloads and 48 evaluations, which share those cores with the walk. Reads wait for the same cores.
 3. The first 20 s at depth 0.
-4. Changes of acceptors without a fault, most costly with the large adapter.
+4. Changes of acceptors without a fault, most costly with the large adapter. That was [a misreading](acceptor-changes.md) of the membership records.
 
 [Separate machines](separate-machines.md#release-060) show 2,000 sites, the large adapter at its full depth, and the token's greatest rate.

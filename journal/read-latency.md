@@ -119,3 +119,38 @@ delays 1.7% of the reads by up to 2 s, and lets a clock error break the order of
 
 So the target is missed on one saturated host, and the remaining bottleneck is its CPUs. On [24 machines](separate-machines.md) at depth 256 and 50 updates
 a second, the p99 was 0.52 s, and that of the wait for the quorum 0.27 s (`bf603a44`, one run).
+
+## Reads while a version spreads
+
+The target is a p99 of 1 s, with every read answered. One run of `fleet-churn.json` at depth 256 on 600 real nodes and 32 cores (`d8e0f607`, with a profiler in each node) had a p99 of 1.24 s.
+The only three refusals came from a site that was cut off. The `Server-Timing` headers divide the slow reads into four kinds:
+
+| Wait | Seconds | When | Cause |
+|---|---|---|---|
+| The quorum read | 0.7 to 1.8 | Mostly while a version spreads | Probably the shared CPUs at each hop, as above. Completions were slow at the same times |
+| The witness round of a publication | 0.7 to 1.5 | All reads without `min_step`, at each publication | The certificate names the new step, which no site may serve until it is witnessed. The round waited for its interval |
+| Loading the version, or the completion | 0.4 to 2.1 | While a version spreads | A forked worker starts anew after 20 idle seconds, and the testbed lowers the priority of the decoding thread |
+| The reader itself | 0.8 to 1.8 beyond the server's time | The first 3 s | The harness collects the counters of all nodes on the readers' event loop |
+
+No answered read waited for the download of a version. **The spread costs the walk CPU time, and little else.** In the simulator, where each site has cores of its own, 600 sites at depth 128 committed 58 to 64 updates a second
+in the windows of 5 s around a version, and 50 in one window during it. With 84 MB on 150 sites the rate did not change (one run each).
+
+In the profile, a version cost the nodes 183 core-seconds:
+
+| Work | Core-seconds | Change |
+|---|---|---|
+| Decoding, verifying and encoding it as a snapshot | 44 | None |
+| Ranking all members as evaluators, at every site after each advertisement | 26 | The order is drawn once, and a rank takes three operations on sets |
+| The evaluation's timeout, whose estimate searches all links | 12 | It is computed only once the interval has passed |
+| Links, disk and other threads | about 100 | None |
+
+A publication's round now starts at once. Simulated with rounds a second apart, the time from its certificate until it is witnessed fell from 0.7 to 1.0 s to under 0.2 s. It costs one more round for each version.
+
+### What stays open
+
+- **The 17 refusals** of [an earlier run](data-plane-at-scale.md) did not recur. One possible cause was found in the simulator: if every disk takes seconds for an operation, as when all nodes of a testbed share a stalled one,
+  the leases expire, because the rounds that renew them wait for writes. `tests/simulator/test_reads_with_slow_disks.py` is an expected failure. A round for an already witnessed certificate could be answered without a write,
+  but its quorum would end the earlier, open rounds, which the saves need.
+- **A partition that cuts off a quorum of acceptors** delays reads by 4.7 s among 20 simulated sites: 3.0 s until the links time out, the 1.5 s before a replacement, and 0.2 s for that. Without the delay, a cut of 3 s would cost a replacement
+  and 40 s without a publication. Reads within 2 s need another proof, such as 60% of the members reporting their newest acknowledged certificate. Until the links time out, that question would have to be flooded,
+  by every site with a late read, and so above all during an overload. It was not built.

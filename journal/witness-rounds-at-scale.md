@@ -62,6 +62,7 @@ Until `40e23c2b` the benchmark ran at depth 0 whatever the default was, so a fle
 So the witness rule is not the delay. All 570 sites rejoin and evaluate a version on the same 32 cores, and the acceptors' late replies count as slowness.
 That each change of acceptors then delays the checkpoints is likely, and was not shown. On 24 machines, a power loss of all stalled saves for
 [39 and 56 s](separate-machines.md), the outage and the restart included. Nothing was changed, because the engine was already final.
+[A later analysis](reboot-of-all-sites.md) found that those records replaced nobody, and that the evaluations were needless.
 
 ## Cost without faults
 
