@@ -6,7 +6,7 @@ from enum import Enum
 from parallax_walk.notes.changes import TIME_TYPE, Action, decode_sequence_number
 from parallax_walk.notes.merge.components import Components
 from parallax_walk.notes.merge.options import Conflicts, DeletedNotes, MergeOptions
-from parallax_walk.notes.merge.rule import Changes, Head
+from parallax_walk.notes.merge.rule import Changes, Head, list_unretracted_heads
 from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID
 
 _IDENTIFIER_REMEDY = (
@@ -139,6 +139,8 @@ def resolve_heads(
             return deletions
         if options.deleted_notes is None:
             return Conflict.WITH_DELETION
+        if not is_consistent(versions) and (certain := list_unretracted_heads(heads, changes)):
+            versions = certain | versions.intersection(changes.stored)
     if is_consistent(versions):
         return versions
     stored = versions.intersection(changes.stored)

@@ -87,7 +87,12 @@ def add_requested_pairs(patients: Patients, numbers: list[bytes]) -> None:
         holders = Counter(_list_holders(patients, _encrypt_text(tables, text)) for (text,) in rows)
         for pair, text_count in holders.items():
             is_withdrawn = (patients.withdrawals.is_withdrawn((Kind.PATIENT, n)) for n in pair)
-            if len(pair) == 2 and text_count > 1 and not all(is_withdrawn):
+            if len(pair) != 2 or all(is_withdrawn):
+                continue
+            # One text is a template, unless it is all that both numbers have.
+            query = "SELECT count(DISTINCT text_digest) FROM notes WHERE unit_id IN (?, ?)"
+            unit_ids = map(patients.find_holder, pair)
+            if text_count > 1 or tables.writer.read_integer(query, *unit_ids) == 1:
                 patients.add_pair(pair[0], pair[1], Cause.TEXTS)
 
 

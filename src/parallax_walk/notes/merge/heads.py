@@ -131,6 +131,13 @@ class HeadMerger:
     def _merge_note(self, key: bytes, rows: list[Row]) -> None:
         stored, find_patient = read_heads(self._tables, key), self._patients.find_unit_root
         changes, row_ids = self._collect_changes(key, stored, rows)
+        # Equal rows are one change, but a log with one more of them has a further deletion.
+        undated_count = sum(row.change.is_deletion and not row.change.min_version for row in rows)
+        count_marks = [b"undated %d" % count for count in range(2, undated_count + 1)]
+        if count_marks and not changes.has_mark(count_marks[-1]):
+            changes = changes._replace(has_further_deletion=True)
+            for mark in count_marks:
+                self._add_mark(key, mark)
         candidates = rule.merge_changes(changes)
         heads = resolve_heads(candidates, changes, self._options, find_patient)
         if changes.resolutions and (self._options.deleted_notes or self._options.conflicts):
@@ -153,7 +160,7 @@ class HeadMerger:
             if loser.action == Action.UNREADABLE:
                 self._mark_row("unreadable_rows", row_ids[loser])
                 continue
-            if loser.is_live and any(head.is_deletion for head in heads):
+            if loser.is_live and (changes.is_future(loser) or any(h.is_deletion for h in heads)):
                 self._add_mark(key, rule.digest_change(loser))
             # A stored text without a version may become current again.
             is_final = loser in changes.incoming or loser.max_version not in (

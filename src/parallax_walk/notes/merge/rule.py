@@ -5,7 +5,7 @@ an answer can order them. The run of a change matters only if it has no version,
 nothing but the patient, or if its version may be wrong.
 """
 
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterable, Set
 from typing import NamedTuple
 
 import msgspec
@@ -77,12 +77,23 @@ class Changes(NamedTuple):
     # Tests for a version that was in the future, or for the `digest_change` of an outdated
     # deletion or of a note that an answer has erased.
     has_mark: Callable[[bytes], bool] = frozenset[bytes]().__contains__
+    # Whether the run has more deletions without a version than any earlier one.
+    has_further_deletion: bool = False
 
     def is_new(self, head: Head) -> bool:
         return head not in self.stored
 
     def is_future(self, head: Head) -> bool:
         return is_before(self.future_version, head.min_version) or self.has_mark(head.min_version)
+
+    def is_misdated_repeat(self, head: Head) -> bool:
+        """Whether `head` is a row with a future version that an answer has already discarded."""
+        return (
+            head.is_live
+            and self.is_new(head)
+            and self.is_future(head)
+            and self.has_mark(digest_change(head))
+        )
 
     def is_repeatable(self, head: Head) -> bool:
         """Whether a further deletion may have the same row, because its day may not be over."""
@@ -132,11 +143,10 @@ def merge_changes(changes: Changes) -> set[Head]:
     candidates = {*changes.stored, *changes.incoming}
     readable = [head for head in candidates if head.action != Action.UNREADABLE]
     readable.sort(key=lambda head: head.min_version, reverse=True)
-    heads = {
-        head
-        for head in candidates
-        if not any(_is_superseded(head, other, changes) for other in readable if other != head)
-    }
+    heads = {head for head in candidates if not _has_successor(head, readable, changes)}
+    if any(head.is_live for head in heads):
+        heads |= _list_open_retractions(heads, changes)
+        heads |= _list_hidden_texts(heads, readable, changes)
     overruled = {
         head
         for head in (heads if changes.resolutions else ())
@@ -144,6 +154,21 @@ def merge_changes(changes: Changes) -> set[Head]:
         if _is_overruled(head, other, changes)
     }
     return heads - overruled or heads
+
+
+def list_unretracted_heads(heads: Set[Head], changes: Changes) -> set[Head]:
+    """Return the live heads that each retraction among `heads` precedes or does not quote."""
+    deletions = [head for head in heads if head.is_deletion]
+    return {
+        head
+        for head in heads
+        if head.is_live
+        and all(
+            item.text_digest not in (head.text_digest, changes.empty_text, b"")
+            or _is_superseded(item, head, changes)
+            for item in deletions
+        )
+    }
 
 
 def digest_resolution(loser: Head, winner: Head, is_repeatable: bool = False) -> bytes:
@@ -158,8 +183,46 @@ def digest_change(head: Head) -> bytes:
     return blake3(msgspec.msgpack.encode(head[:6])).digest(DIGEST_BYTES)
 
 
+def _has_successor(head: Head, others: Iterable[Head], changes: Changes) -> bool:
+    return any(_is_superseded(head, other, changes) for other in others if other != head)
+
+
+def _list_open_retractions(heads: Set[Head], changes: Changes) -> set[Head]:
+    """Return the superseded retractions that may follow a head, since doubt is not transitive."""
+    retractions = set()
+    for change in {*changes.stored, *changes.incoming} - heads:
+        if change.is_deletion:
+            later = [h for h in heads if h.is_live and is_before(change.max_version, h.min_version)]
+            certain = (head for head in later if _is_superseded(change, head, changes))
+            if {head.text_digest for head in later} - {head.text_digest for head in certain}:
+                retractions.add(change)
+    return retractions
+
+
+def _list_hidden_texts(heads: Set[Head], readable: list[Head], changes: Changes) -> set[Head]:
+    """Return the new texts that may have replaced a head which may be retracted."""
+    suspects = {head for head in heads if head.is_live} - list_unretracted_heads(heads, changes)
+    if not suspects:
+        return set()
+    known_texts = changes.list_former_texts() | {h.text_digest for h in (*heads, *changes.stored)}
+    deletions = [head for head in heads if head.is_deletion]
+    trusted = [head for head in readable if not (head in suspects and changes.is_future(head))]
+    return {
+        head
+        for head in changes.incoming
+        if head.is_live
+        and head.text_digest not in known_texts
+        # Only the first row of a note may lack a version without being in doubt.
+        and not _has_successor(
+            head, trusted if head.max_version or not changes.stored else deletions, changes
+        )
+    }
+
+
 def _is_overruled(loser: Head, winner: Head, changes: Changes) -> bool:
     """Without the change that it preceded, a deletion with no version of its own may be new."""
+    if loser.is_undated and changes.has_further_deletion:
+        return False
     is_ambiguous = loser.is_undated or (loser.is_deletion and loser[3:5] == winner[3:5])
     if winner not in changes.incoming:
         return not is_ambiguous and digest_resolution(loser, winner) in changes.resolutions
@@ -170,6 +233,10 @@ def _is_overruled(loser: Head, winner: Head, changes: Changes) -> bool:
 def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
     if changes.resolutions and _is_overruled(other, head, changes):
         return False
+    if head.is_live and other.is_live and head.text_digest != other.text_digest:
+        is_outdated = changes.is_misdated_repeat(head)
+        if is_outdated != changes.is_misdated_repeat(other):
+            return is_outdated
     if is_before(head.max_version, other.min_version):
         if other.min_version.startswith(FILE_NAME_TYPE) and not _is_later_file(
             other, head, changes

@@ -1,0 +1,84 @@
+"""Neither a doubtful version nor the answer `keep` leaves a retracted text in the store."""
+
+import pytest
+
+from tests.notes.note_files import read_all_notes
+from tests.notes.note_rows import NO_HELD_OUT, VOID, prepare_rows, store_rows
+
+KEEP, ERASE = ["--deleted-notes=keep"], ["--deleted-notes=erase"]
+FUTURE = "2190-01-01"
+
+
+def build_row(text, day, status="final"):
+    return 1, 1, text, status, f"2025-06-{day:02}" if isinstance(day, int) else day
+
+
+def build_retraction(day, text=""):
+    return build_row(text, day, VOID)
+
+
+@pytest.fixture
+def directory(tmp_path):
+    store_rows(tmp_path, build_row("first", 1), options=NO_HELD_OUT)
+    return tmp_path
+
+
+def answer_question(directory, rows, answers):
+    assert "--deleted-notes" in prepare_rows(directory, *rows)["error"]
+    assert read_all_notes(directory) == []
+    return prepare_rows(directory, *rows, options=answers)["error"]
+
+
+def test_full_export_does_not_bring_back_an_erased_text_with_a_future_date(directory):
+    log = [build_row("wrong", FUTURE), build_retraction(3)]
+    assert answer_question(directory, log, ERASE) is None
+    for day in (5, 7):
+        store_rows(directory, *log, row := build_row(f"day {day}", day))
+        log.append(row)
+        assert read_all_notes(directory) == [f"day {day}"]
+
+
+def test_keep_prefers_the_text_that_certainly_follows_the_retraction(directory):
+    log = [build_row("wrong", FUTURE), build_retraction(3), build_row("corrected", 5)]
+    assert answer_question(directory, log, KEEP) is None
+    assert read_all_notes(directory) == ["corrected"]
+    store_rows(directory, *log, build_row("amended", 7))
+    assert read_all_notes(directory) == ["amended"]
+
+
+def test_misdated_text_that_arrives_after_its_retraction_is_not_kept(directory):
+    store_rows(directory, retraction := build_retraction(3, "wrong"))
+    log = [build_row("wrong", FUTURE), retraction, build_row("corrected", 5)]
+    assert answer_question(directory, log, KEEP) is None
+    assert read_all_notes(directory) == ["corrected"]
+
+
+def test_stored_text_with_a_future_date_is_withheld_and_stays_replaced(directory):
+    store_rows(directory, wrong := build_row("wrong", FUTURE))
+    log = [build_retraction(3), build_row("corrected", 5)]
+    assert answer_question(directory, log, [*KEEP, "--conflicts=use-new"]) is None
+    store_rows(directory, wrong, *log, build_row("amended", 7))
+    assert read_all_notes(directory) == ["amended"]
+
+
+def test_keep_prefers_the_text_that_the_retraction_does_not_quote(directory):
+    store_rows(directory, build_row("wrong", ""), options=["--conflicts=use-new"])
+    log = [build_row("wrong", 3), build_retraction(3, "wrong"), build_row("corrected", "")]
+    assert answer_question(directory, log, KEEP) is None
+    assert read_all_notes(directory) == ["corrected"]
+
+
+def test_keep_does_not_choose_between_texts_that_nothing_orders(directory):
+    log = [build_row("wrong", 3), build_retraction(""), build_row("corrected", "")]
+    assert "no version orders them" in answer_question(directory, log, KEEP)
+    assert read_all_notes(directory) == []
+
+
+def test_further_undated_retraction_in_a_full_export_asks_again(directory):
+    log = [build_retraction(""), build_row("second", 3)]
+    assert answer_question(directory, log, KEEP) is None
+    store_rows(directory, *log)
+    log.append(build_retraction(""))
+    assert answer_question(directory, log, KEEP) is None
+    store_rows(directory, *log)
+    assert read_all_notes(directory) == ["second"]
