@@ -64,7 +64,7 @@ which hashes the other spellings of each new number, was not timed.
 | A second JSON system with a subset of the fields | An identifier with another text and patient, also in a retraction; a snapshot's share | An omitted field is a null of the first system |
 | One identifier in two sources | Always | |
 | One record number for two patients in two sources | The FHIR Patient above | Two sources usually share their patients |
-| A changed number without a link | Shared identifiers, another format, two texts, or one of a removed patient | With only new notes it equals a new patient. One text that precedes a removal equals a template |
+| A changed number without a link | Shared identifiers, another format, two texts, or one of a removed patient | With only new notes it equals a new patient. One text that precedes a removal equals a template, unless both numbers have no other |
 | An old export under a former number that the directory never saw, beside the current one | | With some of the texts, it equals a new patient with templates |
 | Unordered changes out of order | A replaced text or a dropped link that returns, a new text after a deletion | An unseen older row equals a later one. So does an equal version with another patient, which many merges write |
 | A wrong date in the past | See the table above | In one export, it equals a history with a recreation |
@@ -77,5 +77,4 @@ Of the earlier open cases in `bugs/`, `two-servers-share-a-patient-id` is the fi
 Those of stores from 0.4.0 were not tried again: their entries show byte-identical directories for two different histories, or a fact
 that the release did not record.
 
-A rollback of the whole file system restores every time and inode, and the other members must not learn of a removal. So nothing can
-show that one is lost. The same holds for a removal in another container, if the site is restored before the node's next visit.
+A rollback of the whole file system restores every time and inode, so only the neighbors can show a lost removal: see `removals-after-a-rollback.md`.

@@ -26,6 +26,11 @@ the updates that a visit lacks anyway. The acceptor rounds the weights to an odd
 What is lost: a site can no longer check these weights against the ledger. The acceptor does, and the site checks the acceptor's BLAKE3 hash of the result.
 A fault between those two steps reaches a cohort's gradients, which are clipped. It cannot reach the token's weights.
 
+This was examined again in the round on bugs. The ledger's hash is modular, so the hash of the rounding error says nothing about its size, and a site could check it only with the error itself: the exact weights.
+The fault is no worse than one in the site's own trainer, which the update limit and the evaluation of versions bound.
+Naming each version by BLAKE3 was not rebuilt either. Its holder would need the weights, so the token would wait for a download at every publication, as in 0.5.0.
+A fault passes the linear hash with probability 2⁻⁷⁸, only a malicious member could forge it, and an export's signed card has a BLAKE3 hash of the values.
+
 ## Learning
 
 Measured with `benchmarks.learning.cohorts` on pythia-14m: 600 sites, no sparsity, 4 rows a visit, one seed each. A text loss is uncertain by about 0.01, and a label loss by 0.02.

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from parallax_walk.engine import messages
 from parallax_walk.engine.checkpoints.messages import (
+    PathLost,
     StartNotice,
     create_start_notice,
     verify_start_notice,
@@ -25,10 +26,17 @@ from parallax_walk.engine.log.messages import (
     DiffBackupRequest,
     DiffRequest,
     GapRequest,
+    RelayProbe,
     StoredDiffRequest,
+    TokenTail,
     WeightsBackupRequest,
 )
-from parallax_walk.engine.reservations.messages import ProvisionalGuarantee, TableRequest
+from parallax_walk.engine.reservations.messages import (
+    ProvisionalGuarantee,
+    RemovalTimes,
+    TableRequest,
+)
+from parallax_walk.engine.reservations.removal_times import RemovalTimeKeeper
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
 from parallax_walk.overlay.router import Envelope
 from parallax_walk.protocol.forks import Fork
@@ -117,6 +125,9 @@ class FuzzedNetwork:
         engine.context.network.send(peer, TableRequest(0, 0, [0], None, frozenset()))
         engine.context.network.send(peer, messages.FleetRequest(1))
         engine.context.network.send(peer, RowsSeen(0, 1))
+        other = simulation.hosts[peer].engine
+        RemovalTimeKeeper(other.context, other.replica, other.neighbors)
+        engine.context.network.send(peer, RemovalTimes(2, 1))
         simulation.loop.run_for(5)
         self._capture_lookahead_frames()
 
@@ -133,6 +144,10 @@ class FuzzedNetwork:
         network.send(peer, messages.Resign([b"unknown"]))
         network.send(peer, GapRequest(record.slot, record.slot + 1))
         network.send(peer, StoredDiffRequest(record.weights_hash))
+        network.send(peer, PathLost(1))
+        chain = simulation.hosts[site].engine.replica.latest.chain
+        network.send(peer, TokenTail(chain.anchor.rank, chain.entries[-1]))
+        network.send(peer, RelayProbe(record.visit.diff_hash))
         network.send(
             peer, DiffBackupRequest(simulation.checker.chosen[record.slot - 1], record, record.hash)
         )
@@ -145,6 +160,7 @@ class FuzzedNetwork:
         network.send(peer, SnapshotNotice(committed))
         network.send(peer, SnapshotChunk(committed.anchor.weights_hash, 0, 1, memoryview(b"bad")))
         network.send(peer, BackupCheckRequest(0))
+        network.send_to_neighbors(simulation.links.endpoints[site], messages.RateProbeRequest(100))
         simulation.loop.run_for(1)
 
     def choose_frame(self, message_type):

@@ -113,11 +113,16 @@ def test_restore_into_the_existing_files_is_no_change_of_mode(private_site, dire
         read_notes(private_site)
 
 
-@pytest.mark.xfail(strict=True, reason="a rollback of the file system leaves no trace in it")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="no node has run since the removal, so nothing knows of it",
+)
 def test_rollback_of_the_whole_file_system_is_noticed(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str((site := tmp_path / "site") / "state"))
     site.mkdir()
     prepare_export(site)
+    read_notes(site)
     # Like a snapshot, the renamed directory keeps every inode and time.
     shutil.copytree(snapshot := site.rename(tmp_path / "snapshot"), site)
     run_data_command("erase", site / "out", "--confirm-restore")

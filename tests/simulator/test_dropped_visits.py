@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from parallax_walk.engine.visits.outcome import OVERDUE_MESSAGE
 from parallax_walk.errors import WorkerError
 from parallax_walk.walk.state import decode_walk_state
+from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 SITE_COUNT = 7
@@ -90,3 +91,18 @@ def test_only_a_change_that_affects_a_result_drops_it(
     expected = {"the training settings changed"} if is_dropped else set()
     assert set(list_causes(events, "early_visit_dropped")) == expected
     assert not list_causes(events, "diff_rejected")
+
+
+@expect_failure("a result is only in the memory of its process")
+def test_charged_result_outlives_a_restart():
+    simulation, events = create_simulation()
+    resume_walk = simulation.authority.pause_walk()
+    simulation.loop.run_for(5)
+    site, *_ = list_sites_with_visits(simulation)
+    simulation.stop_sites([site])
+    simulation.start_site(site)
+    simulation.loop.run_for(5)
+    check_known_bug(site in list_sites_with_visits(simulation))
+    resume_walk()
+    simulation.wait_for_saves(2 * SITE_COUNT)
+    assert not list_causes(events, "early_visit_dropped")

@@ -27,6 +27,7 @@ from parallax_walk.node.enrolment_backup import EnrolmentBackup
 from parallax_walk.node.evaluator import WorkerEvaluator
 from parallax_walk.node.last_run_copies import update_last_run_copies
 from parallax_walk.node.logs import configure_logging
+from parallax_walk.node.removal_backup import start_removal_backup
 from parallax_walk.node.removal_monitor import create_removal_monitor
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
@@ -125,6 +126,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         _follow_run(site, api.inference)
         site.start()
         stack.enter_context(update_last_run_copies(config, manifest.genesis.hash))
+        start_removal_backup(config.notes, site, host.clock)
         EnrolmentBackup(consent, site, partial(store_enrolment, config)).start()
         for service in (host.trainer, host.links, api.inference, api):
             stack.push_async_callback(service.close)

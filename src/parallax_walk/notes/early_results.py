@@ -29,11 +29,11 @@ def list_signal_paths(directory: Path, list_path: Path, is_removal: bool) -> lis
     return [directory / name, list_path.with_suffix(f".{name}")]
 
 
-def signal_nodes(directory: Path, list_path: Path, is_removal: bool) -> None:
+def signal_nodes(directory: Path, list_path: Path, is_removal: bool, time_ms: int = 0) -> None:
     """Without a signal, `wait_for_early_results` still waits for the result."""
     for path in list_signal_paths(directory, list_path, is_removal):
         with contextlib.suppress(OSError):
-            write_file(path, b"", mode=0o600)
+            write_file(path, b"%d" % time_ms, mode=0o600)
 
 
 @contextlib.contextmanager

@@ -22,7 +22,7 @@ from parallax_walk.notes.site_store import complete_command, open_command
 from parallax_walk.notes.store.sources import Source, list_contracts, read_sources
 from parallax_walk.notes.store.tables import NoteTables
 from parallax_walk.notes.store.writer import StoreWriter
-from parallax_walk.notes.withdrawals import relocation, requests, restores
+from parallax_walk.notes.withdrawals import relocation, removal_times, requests, restores
 from parallax_walk.notes.withdrawals.entries import Kind
 from parallax_walk.notes.withdrawals.site_files import CONFIG_FILE_NAME, find_site
 
@@ -156,6 +156,9 @@ def _open_removal(
     with contextlib.closing(StoreWriter(directory)) as writer:
         with open_command(writer, list_path, None, options.confirms_restore) as patients:
             yield patients, EarlierDigests(patients.withdrawals, options.earlier_id_type), report
+            if is_removal or options.confirms_restore:
+                kind = Kind.REMOVAL_COMMAND if is_removal else Kind.CONFIRMED_RESTORE
+                removal_times.record_command(patients.withdrawals, kind, list_path)
             publish_notes(patients)
             report.removed_count = patients.withdrawals.removed_count
         has_config = options.config_file or list_path.with_name(CONFIG_FILE_NAME).is_file()
@@ -165,6 +168,7 @@ def _open_removal(
             # The owner's node cannot read another user's list.
             report.needs_config = not is_registered or os.geteuid() != directory.stat().st_uid
         report.is_restore_unconfirmed = restores.is_restore_unconfirmed(writer, list_path)
+        report.is_restore_unconfirmed |= removal_times.is_removal_lost(writer, list_path)
         error = complete_command(writer, list_path, is_removal)
         if has_config and error is None:
             relocation.unregister_local_lists(writer)

@@ -17,7 +17,7 @@ from parallax_walk.notes.store.database import NOTES_FORMAT_VERSION
 from parallax_walk.notes.store.sources import Source, read_sources
 from parallax_walk.notes.store.tables import NoteTables
 from parallax_walk.notes.store.writer import StoreWriter
-from parallax_walk.notes.withdrawals import markers, relocation, restores, site_list
+from parallax_walk.notes.withdrawals import markers, relocation, removal_times, restores, site_list
 from parallax_walk.notes.withdrawals.entries import Withdrawals
 from parallax_walk.notes.withdrawals.site_files import find_local_lists
 
@@ -36,13 +36,16 @@ class SiteNoteStore(NoteStore):
     def _prepare_snapshot(self) -> None:
         path = self._list_path
         other_paths = [*find_local_lists(self.directory), *restores.find_copies(self, path)]
-        state = (self.read_revision(), *map(read_file_state, (path, *other_paths)))
+        paths = (path, removal_times.get_reported_path(path), *other_paths)
+        state = (self.read_revision(), *map(read_file_state, paths))
         if state != self._synchronized_state:
             if restores.is_restore_unconfirmed(self, path):
                 raise ConfigurationError(restores.RESTORE_MESSAGE)
             site_list.merge_lists(other_paths, path, self)
             is_new_directory = relocation.merge_previous_lists(self, path)
             self._exchange_entries()
+            if removal_times.is_removal_lost(self, path):
+                raise ConfigurationError(restores.RESTORE_MESSAGE)
             # A command in another container cannot reach this user's copy.
             with contextlib.suppress(StorageError):
                 restores.update_copies(self, path)
@@ -99,7 +102,8 @@ def complete_command(writer: StoreWriter, list_path: Path, is_removal: bool = Fa
         errors.append(f"{error}; repeat the command with --config naming the site's node.toml")
     try:
         if is_removal:
-            signal_nodes(writer.directory, list_path, is_removal=True)
+            time_ms = removal_times.read_newest_time_ms(writer)
+            signal_nodes(writer.directory, list_path, is_removal=True, time_ms=time_ms)
         has_erasure = writer.read_setting("deleted_count") != writer.read_setting("erased_count")
         if has_erasure:
             signal_nodes(writer.directory, list_path, is_removal=False)

@@ -29,6 +29,7 @@ LEGACY_STATE_KEY = "legacy_state"
 # A RestoreEvidence, or no bytes once the privacy budget files have recorded it.
 PENDING_RESTORE_KEY = "pending_restore"
 RESERVATIONS_KEY = "reservations"
+REMOVAL_TIMES_KEY = "removal_times"
 CONFLICTING_MANIFESTS_KEY = "rival_manifests"
 MANIFEST_HISTORY_PREFIX = "manifest/"
 # Up to release 0.2.0, the key of a manifest had no digest.

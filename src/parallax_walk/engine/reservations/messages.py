@@ -1,4 +1,8 @@
-"""The messages about privacy reservations. Tags and field order are fixed."""
+"""The messages about privacy reservations and removals. Tags and field order are fixed."""
+
+from typing import Annotated
+
+import msgspec
 
 from parallax_walk.protocol.messages import Message
 from parallax_walk.protocol.reservation_table import Batch, SiteEntry, TableState
@@ -54,6 +58,13 @@ class TableReply(Message, frozen=True, tag=58):
     entries: dict[str, SiteEntry]
 
 
+class RemovalTimes(Message, frozen=True, tag=83):
+    """When two neighbors last ran `data remove`, as far as the sender knows, or 0."""
+
+    sender_ms: Annotated[int, msgspec.Meta(ge=0, le=2**53)]
+    recipient_ms: Annotated[int, msgspec.Meta(ge=0, le=2**53)]
+
+
 ReservationMessage = (
     ReservationRequest
     | ProvisionalGuarantee
@@ -62,4 +73,5 @@ ReservationMessage = (
     | BatchAnnouncement
     | TableRequest
     | TableReply
+    | RemovalTimes
 )

@@ -38,6 +38,9 @@ class Kind(StrEnum):
     DOUBTFUL_PAIR = "doubtful_pair"
     # The value of a request that has matched no note so far.
     UNMATCHED = "unmatched"
+    # A random value, whose time is that of a `data remove`, or of a `--confirm-restore`.
+    REMOVAL_COMMAND = "removal_command"
+    CONFIRMED_RESTORE = "confirmed_restore"
     # The entries that are older than this one are from format version 3.
     VERSION_4_START = "version_4_start"
 

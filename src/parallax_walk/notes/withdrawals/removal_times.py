@@ -1,0 +1,67 @@
+"""Notices a rollback of the whole file system, by a removal that only the neighbors remember.
+
+Each `data remove` has a unique time in the site's list, whether or not it matched a note. The node
+tells its neighbors the newest time, and stores what they remember in a file beside the list.
+See journal/removals-after-a-rollback.md.
+"""
+
+import os
+import time
+from pathlib import Path
+
+from parallax_walk.notes.digests import KEY_BYTES
+from parallax_walk.notes.early_results import list_signal_paths
+from parallax_walk.notes.store.database import NotesDatabase
+from parallax_walk.notes.withdrawals.entries import Kind, Withdrawals
+from parallax_walk.storage.files import write_file
+
+_SELECT_NEWEST = "SELECT max(changed_ms) FROM withdrawal_entries WHERE kind IN (?, ?)"
+_SELECT_TIMES = "SELECT kind, changed_ms FROM withdrawal_entries WHERE kind IN (?, ?)"
+_KINDS = (Kind.REMOVAL_COMMAND, Kind.CONFIRMED_RESTORE)
+
+
+def record_command(withdrawals: Withdrawals, kind: Kind, list_path: Path) -> None:
+    """Give the command a time after all that the site knows, whatever its clock shows."""
+    writer, entry = withdrawals.tables.writer, (kind, os.urandom(KEY_BYTES))
+    known_ms = max([read_newest_time_ms(writer), *_read_times_ms(get_reported_path(list_path))])
+    withdrawals.record_entries([entry], is_withdrawn=False)
+    writer.execute(
+        "UPDATE withdrawal_entries SET changed_ms = ? WHERE kind = ? AND value = ?",
+        (max(time.time_ns() // 10**6, known_ms + 1), *entry),
+    )
+
+
+def read_newest_time_ms(store: NotesDatabase) -> int:
+    return store.read_integer(_SELECT_NEWEST, *_KINDS)
+
+
+def read_signaled_time_ms(directory: Path, list_path: Path) -> int:
+    """Return the time of the newest removal without opening a database, or 0."""
+    paths = list_signal_paths(directory, list_path, is_removal=True)
+    return max((time_ms for path in paths for time_ms in _read_times_ms(path)), default=0)
+
+
+def store_reported_time(list_path: Path, time_ms: int) -> None:
+    """Earlier times stay, so that a later removal does not hide a lost one."""
+    if time_ms not in (times := _read_times_ms(path := get_reported_path(list_path))):
+        write_file(path, b"".join(b"%d\n" % item for item in (*times, time_ms)), mode=0o600)
+
+
+def is_removal_lost(store: NotesDatabase, list_path: Path) -> bool:
+    """Call it once `store` has the entries of all lists."""
+    if not (times := _read_times_ms(get_reported_path(list_path))):
+        return False
+    rows = [*store.read_rows(_SELECT_TIMES, *_KINDS)] if store.read_format_version() > 2 else []
+    confirmed_ms = max((item for kind, item in rows if kind == Kind.CONFIRMED_RESTORE), default=0)
+    return not {item for item in times if item > confirmed_ms} <= {item for _, item in rows}
+
+
+def get_reported_path(list_path: Path) -> Path:
+    return list_path.with_suffix(".reported-removals")
+
+
+def _read_times_ms(path: Path) -> list[int]:
+    try:
+        return list(map(int, path.read_bytes().split()))
+    except (OSError, ValueError):
+        return []
