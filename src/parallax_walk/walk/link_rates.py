@@ -48,15 +48,19 @@ def compute_path_rates(site_edges: SiteEdges) -> list[float]:
     return [rates.get(site) or get_fastest_rate(edges) for site, edges in enumerate(site_edges)]
 
 
+def is_backup_link(site_edges: SiteEdges, site: int, neighbor: int, rate: float) -> bool:
+    fastest_rates = get_fastest_rate(site_edges[site]), get_fastest_rate(site_edges[neighbor])
+    return BACKUP_RATE_RATIO * rate < min(fastest_rates)
+
+
 def compute_bottleneck_rate(site_edges: SiteEdges) -> float:
     """Return the rate of the slowest backup link that no faster path replaces, or infinity.
 
     Such a link joins two groups of sites, so all transfers between them queue on it.
     """
-    fastest_rates = [get_fastest_rate(edges) for edges in site_edges]
     bottleneck_rate = math.inf
     for rate, site, neighbor in _join_components(site_edges):
-        if BACKUP_RATE_RATIO * rate < min(fastest_rates[site], fastest_rates[neighbor]):
+        if is_backup_link(site_edges, site, neighbor, rate):
             bottleneck_rate = rate
     return bottleneck_rate
 

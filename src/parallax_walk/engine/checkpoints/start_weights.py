@@ -200,19 +200,23 @@ class StartWeights:
         ):
             self._attempt = None
         elif (idle_s := now - attempt.progress_at) > STALL_TIMEOUT_S and (
-            idle_s > self._get_timeout_s(attempt.source, schedule)
+            idle_s > self._get_timeout_s(attempt, schedule)
         ):
             context.log_event(events.FetchTimedOut(source=context.get_site_id(attempt.source)))
             self._fail_attempt(attempt)
 
-    def _get_timeout_s(self, source: int, schedule: Schedule) -> float:
+    def _get_timeout_s(self, attempt: _Attempt, schedule: Schedule) -> float:
         """Allow for the encoding, and for one chunk on a slow or congested path."""
         network, size = self._context.network, self._context.snapshot_size
         turnaround_s = schedule.turnaround_s or FIRST_TURNAROUND_S
         timeout_s = max(STALL_TIMEOUT_S, STALL_TURNAROUND_SHARE * turnaround_s)
         timeout_s += size / ENCODED_BYTES_PER_S
-        timeout_s += network.estimate_transfer_s(source, min(size, DELTA_CHUNK_SIZE))
-        return timeout_s * 1.5 ** min(self._failure_count, 8)
+        timeout_s += network.estimate_transfer_s(attempt.source, min(size, DELTA_CHUNK_SIZE))
+        timeout_s *= 1.5 ** min(self._failure_count, 8)
+        if attempt.target is None:
+            return timeout_s
+        # The source has sent the weights, and another's would join the same queue.
+        return max(timeout_s, network.estimate_bottleneck_delay_s(attempt.source, size))
 
     def _fail_attempt(self, attempt: _Attempt) -> None:
         self._attempt = None

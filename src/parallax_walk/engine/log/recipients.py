@@ -10,6 +10,8 @@ from parallax_walk.walk.state import decode_walk_state
 
 # The share of an acceptor's link that the diffs may take.
 MAX_LINK_SHARE = 0.75
+# The same if enough keepers are this many times faster. A whole region may share such a link.
+MAX_OUTLIER_LINK_SHARE, OUTLIER_RATE_RATIO = 0.25, 4
 SPARE_TIMEOUT_S = 1.0
 # Unless they are paced, updates follow each other within this many times the planned interval.
 MAX_INTERVAL_RATIO = 4
@@ -74,27 +76,39 @@ def is_spare_acceptor(context: Context, chain: Chain, site: int) -> bool:
     if site not in view.reachable or site not in known:
         return False
     is_lagging = topology.has_lagging_log(site) and has_log(context, chain)
-    if not (is_lagging or is_outpaced(context, chain, site)):
+    is_large = has_log(context, chain) and not has_full_log(context)
+    link_share = MAX_OUTLIER_LINK_SHARE if is_large else MAX_LINK_SHARE
+    if not (is_lagging or is_outpaced(context, chain, site, link_share)):
         return False
     faster_sites = {
         other
         for other in list_log_sites(chain) & view.durable
         if not topology.has_lagging_log(other) and (is_lagging or get_rate(other) > get_rate(site))
     }
-    # Saves wait for downloads while too few sites keep the log, so a burst does not justify that.
-    is_keeper = len(faster_sites) < WEIGHT_COPY_COUNT and not has_full_log(context)
-    if is_keeper and not is_lagging and has_log(context, chain):
-        tail = chain.tail
-        elapsed_s = (tail.walk_time_ms - tail.published.walk_time_ms) / 1000
-        if (tail.step - tail.published.step) * tail.diff_size <= elapsed_s * get_rate(site):
-            return False
+    if is_large and not is_lagging and _should_keep_log(context, chain, site, faster_sites):
+        return False
     voters = [x for x in chain.get_voters() if x.site in faster_sites and topology.is_present(x)]
     return all(has_quorum(record, voters) for record in (chain.anchor, chain.tail))
 
 
-def is_outpaced(context: Context, chain: Chain, site: int) -> bool:
-    """Return whether the diffs would fill the declared links of `site`."""
-    min_interval_s = chain.tail.diff_size / context.network.get_path_rate(site) / MAX_LINK_SHARE
+def _should_keep_log(context: Context, chain: Chain, site: int, faster_sites: set[int]) -> bool:
+    """Saves wait for downloads while too few sites keep the log, which a burst does not justify."""
+    get_rate, tail = context.network.get_path_rate, chain.tail
+    rates = sorted(map(get_rate, faster_sites), reverse=True)[WEIGHT_COPY_COUNT - 1 :]
+    if not rates:
+        elapsed_s = (tail.walk_time_ms - tail.published.walk_time_ms) / 1000
+        if (tail.step - tail.published.step) * tail.diff_size <= elapsed_s * get_rate(site):
+            return True
+    elif rates[0] >= OUTLIER_RATE_RATIO * get_rate(site):
+        return False
+    return not is_outpaced(context, chain, site)
+
+
+def is_outpaced(
+    context: Context, chain: Chain, site: int, link_share: float = MAX_LINK_SHARE
+) -> bool:
+    """Return whether the diffs would take over `link_share` of the declared links of `site`."""
+    min_interval_s = chain.tail.diff_size / context.network.get_path_rate(site) / link_share
     return (
         0 < _estimate_interval_s(context, chain) < min_interval_s
         and get_pace(context, chain.entries[-1]).interval_s < min_interval_s

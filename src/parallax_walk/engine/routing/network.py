@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
+from itertools import pairwise
 from typing import Any, TypeVar
 
 from parallax_walk.config.manifest import Manifest
@@ -21,6 +22,7 @@ from parallax_walk.walk.link_rates import (
     compute_path_rates,
     get_fastest_rate,
     get_slow_rate,
+    is_backup_link,
 )
 from parallax_walk.walk.static_view import create_static_view
 
@@ -220,6 +222,17 @@ class Network:
         path_s = self.get_cost_s(site, size)
         transfer_s = max(size / self.slowest_bytes_per_s, path_s if path_s < math.inf else 0.0)
         return transfer_s + self._estimate_queue_delay_s()
+
+    def estimate_bottleneck_delay_s(self, site: int, size: int) -> float:
+        """Return the wait behind other sites' weights, if the path to `site` has a backup link."""
+        edges, path = self.topology.static_view.edges, self.get_path(site, size) or ()
+        rates = (
+            edge.bytes_per_s
+            for start, end in pairwise((self.site, *path))
+            for edge in edges[start]
+            if edge.neighbor == end and is_backup_link(edges, start, end, edge.bytes_per_s)
+        )
+        return BOTTLENECK_QUEUE_LENGTH * self._parameter_count / min(rates, default=math.inf)
 
     def depends_on_backup_link(self) -> bool:
         return self._estimate_queue_delay_s() > 0
