@@ -65,7 +65,7 @@ The expected failure asks for 20 s, which 0.5.0 reached without witness rounds. 
 
 At 3 kB/s, the token's own two hops took as long as the rest of a round, and nothing timed them. A site with a measured rate now charges itself that time, like a suspension.
 
-**Detection takes 8 to 28 s there,** in four simulated runs on 20 sites, and the walk keeps about half of its rate meanwhile. A test that allows 10 s had passed only by its seed.
+**Detection took 8 to 28 s there,** until [small diffs were sent in four frames](bugs/slow-relay-measured-late.md). That was in four simulated runs on 20 sites, and the walk keeps about half of its rate meanwhile. A test that allows 10 s had passed only by its seed.
 Each diff takes 1.4 s on such a link and the next is queued about 1 s later. The sender's interval counts twice, so a link that is loaded to less than twice its capacity has no late frame.
 Stamping control frames too would show the delay. It was not built: on a saturated host every small frame is late, and false hints have [stopped the walk](bugs/advertisement-overload.md) before.
 

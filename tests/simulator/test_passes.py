@@ -13,7 +13,6 @@ from parallax_walk.overlay.topology import Topology
 from parallax_walk.protocol.records import Kind
 from parallax_walk.testbed.simulator.schedule import SimulatedFault
 from parallax_walk.walk.state import decode_walk_state
-from tests.simulator.known_violations import check_known_bug_with_seeds, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 VISIT_S = 0.4
@@ -129,8 +128,8 @@ def test_overload_that_makes_all_links_seem_slow_does_not_multiply_the_visits(mo
     assert len(list_authors(records, Kind.PASS)) <= 3 * (depth + 1)
 
 
-def recover_from_a_slow_relay(seed):
-    """Return whether the walk had its rate again from 10 s after the fault. It must from 20 s."""
+@pytest.mark.parametrize("seed", range(4))
+def test_relay_with_undeclared_slow_links_leaves_the_others_their_rate(seed):
     options = {"link_offsets": (1, 2, 5), "link_mbit_s": 100, "parameter_count": 20_000}
     simulation = create_simulation(20, 4, seed=seed, **options)
     simulation.loop.run_for(4)
@@ -139,13 +138,7 @@ def recover_from_a_slow_relay(seed):
     for endpoint in simulation.links.endpoints[site].values():
         endpoint.bytes_per_s = endpoint.peer.bytes_per_s = 3000
     counts = [len(list_authors(collect_records(simulation, 10), Kind.UPDATE)) for _ in range(3)]
-    assert counts[1] >= 0.5 * healthy_count and counts[2] >= 0.9 * healthy_count
-    return counts[1] >= 0.9 * healthy_count
-
-
-@expect_failure("the links of a slow relay are measured too late")
-def test_relay_with_undeclared_slow_links_leaves_the_others_their_rate():
-    check_known_bug_with_seeds(recover_from_a_slow_relay, 4)
+    assert min(counts[1:]) >= 0.9 * healthy_count
 
 
 def test_new_walk_doubles_its_running_visits_with_each_turnaround(monkeypatch):

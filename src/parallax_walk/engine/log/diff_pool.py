@@ -10,6 +10,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_summary import DiffSummary, summarize_diff
 from parallax_walk.engine.log.messages import DiffMissing, DiffReceipt, DiffRequest, StagedChunk
 from parallax_walk.engine.routing.network import BOTTLENECK_QUEUE_LENGTH
+from parallax_walk.engine.routing.throughput import MIN_PROBE_INTERVAL_S, split_into_probe_train
 from parallax_walk.engine.weights.assembly import Assembly
 from parallax_walk.engine.weights.bulk_tree import plan_bulk_paths
 from parallax_walk.engine.weights.files import WeightFiles
@@ -214,12 +215,20 @@ class DiffPool:
         else:
             tree = network.plan_multicast(priorities, len(blob))
         pieces = network.split_blob(tree, blob, is_urgent=False)
+        if len(pieces) == 1 and self._get_planned_interval_s() >= MIN_PROBE_INTERVAL_S:
+            pieces = split_into_probe_train(pieces[0])
         chunks = [
             StagedChunk(diff_hash, index, len(pieces), needs_receipt, piece)
             for index, piece in enumerate(pieces)
         ]
         network.send_on_tree(tree, None, chunks)
         return tree
+
+    def _get_planned_interval_s(self) -> float:
+        """Unlike the measured time between updates, this does not grow in an overload."""
+        record = self._context.witnessed
+        depth = self._context.manifest.training.get_lookahead_depth(record.update_count)
+        return record.typical_visit_ms / 1000 / (depth + 1)
 
     def poll(self) -> None:
         now = self._context.get_time()

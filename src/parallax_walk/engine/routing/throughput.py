@@ -24,9 +24,19 @@ FAST_FRAME_RATIO, RUN_TIMEOUT_S = 4, 10.0
 LIFETIME_S, MAX_LIFETIME_S = 120.0, 960.0
 # A rate outlasts its cause, so it counts against its site only this long after evidence for it.
 EVIDENCE_LIFETIME_S = 15.0
+# Single frames with pauses show no rate. A diff that fits one frame is therefore sent in enough
+# parts to measure each link, if it has this size and diffs are planned at least this far apart.
+MIN_PROBE_SIZE, MIN_PROBE_INTERVAL_S = 1024, 0.05
 
 # Pairs of a neighbor and the measured bytes per second from it.
 SlowLinks = tuple[tuple[int, float], ...]
+
+
+def split_into_probe_train(data: memoryview) -> list[memoryview]:
+    if len(data) < MIN_PROBE_SIZE:
+        return [data]
+    size = math.ceil(len(data) / (max(count for count, _ in MIN_EVIDENCE) + 1))
+    return [data[start : start + size] for start in range(0, len(data), size)]
 
 
 @dataclass(slots=True)
