@@ -2,12 +2,17 @@
 
 from collections import Counter
 from functools import partial
+from itertools import combinations
 
+from parallax_walk.engine import compute_queue
+from parallax_walk.engine.checkpoints.messages import DeltaChunk
 from parallax_walk.engine.log.messages import StagedChunk
-from parallax_walk.engine.messages import Propose
+from parallax_walk.engine.messages import Propose, WeightsRequest
 from parallax_walk.engine.suspensions import STABLE_RUN_S, SuspensionMonitor
+from parallax_walk.errors import ParallaxError
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.protocol.messages import ReadIndexRequest, Votes
-from parallax_walk.testbed.scenario import create_scenario
+from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite, create_scenario
 from tests.engine.test_diff_log import create_simulation, list_keepers
 
 
@@ -51,6 +56,49 @@ def test_diff_is_not_sent_again_to_late_acceptors_while_the_links_stay_up():
     simulation.loop.run_for(6)
     counts = Counter((site, x.diff_hash, x.index) for site, _, x in arrivals if x.needs_receipt)
     assert max(counts.values()) == 1
+
+
+def test_checkpoint_that_is_queued_on_a_shared_link_is_not_requested_again():
+    sites = tuple(ScenarioSite(f"s{index}", "r0", note_count=1000) for index in range(24))
+    rates = {(a, b): 1.8 for a, b in combinations(range(24), 2) if b < 20 or a >= 20}
+    # Sixteen copies of the weights take 12.8 s on this link.
+    links = (ScenarioLink(f"s{a}", f"s{b}", rate, 10) for (a, b), rate in rates.items())
+    links = (*links, ScenarioLink("s0", "s20", 0.2, 10))
+    scenario = Scenario(duration_s=1.0, adapter_mb=1.0, train_ms=4000.0, sites=sites, links=links)
+    simulation = create_simulation(24, depth=18, scenario=scenario, parameter_count=20_000)
+    simulation.checker.eligibility.slowness.has_hidden_fault = True
+    arrivals = delay_messages(simulation, range(20, 24), DeltaChunk, 6.0)
+    contexts = [simulation.hosts[site].engine.context for site in range(20, 24)]
+    counts = [context.event_counts["fetch_timed_out"] for context in contexts]
+    simulation.loop.run_for(10)
+    assert arrivals and [context.event_counts["fetch_timed_out"] for context in contexts] == counts
+
+
+def test_requests_for_logged_weights_share_a_bounded_number_of_replays():
+    simulation = create_simulation(20)
+    host = simulation.hosts[simulation.list_acceptors()[0]]
+    weights, loads = host.engine.weights, []
+    hashes = [
+        key for key, base in weights.get_file_bases().items() if base and not weights.get(key)
+    ]
+    weights.files.load = lambda weights_hash, callback: loads.append(weights_hash)
+    for request_id, weights_hash in enumerate(2 * hashes[-5:]):
+        request = WeightsRequest(request_id, [weights_hash], [], ACCEPTOR_PRIORITY)
+        host.engine.context.network._dispatch(simulation.list_acceptors()[1], request)
+    weights.poll()
+    assert len(hashes) >= 5 and loads == hashes[-5:-3]
+
+
+def test_full_compute_queue_refuses_jobs_until_one_has_ended(monkeypatch):
+    monkeypatch.setattr(compute_queue, "MAX_JOB_COUNT", 50)
+    simulation, results = create_simulation(20), []
+    for _ in range(60):
+        simulation.hosts[0].run_compute(lambda: True, results.append)
+    simulation.loop.run_for(0.5)
+    assert 10 <= sum(isinstance(item, ParallaxError) for item in results) <= 15
+    simulation.hosts[0].run_compute(lambda: True, results.append)
+    simulation.wait_for_saves(10)
+    assert results[60:] == [True]
 
 
 def test_unstable_site_stays_so_until_it_has_had_a_stable_run():

@@ -12,6 +12,7 @@ from parallax_walk.config.keys import load_private_key
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import verify_manifest
+from parallax_walk.engine.compute_queue import ComputeQueue, Job, JobCallback
 from parallax_walk.engine.events import Event
 from parallax_walk.errors import ParallaxError, StorageError
 from parallax_walk.node.evaluator import WorkerEvaluator
@@ -109,6 +110,7 @@ class AsyncioHost:
         self.signer = Ed25519Signer(config)
         # Whether other sites wait for this one's jobs, which then keep the event loop's priority.
         self.is_log_site: Callable[[], bool] = lambda: True
+        self._compute_queue = ComputeQueue(self.clock, self._start_job)
         self._compute_executor = RetryingExecutor(COMPUTE_THREAD_COUNT, "compute")
         self._background_executor = RetryingExecutor(
             COMPUTE_THREAD_COUNT, "background", initializer=_lower_thread_priority
@@ -127,6 +129,9 @@ class AsyncioHost:
     def run_compute(
         self, function: Callable[[], T], callback: Callable[[T | ParallaxError], None]
     ) -> None:
+        self._compute_queue.submit_job(function, callback)
+
+    def _start_job(self, function: Job, callback: JobCallback) -> None:
         executor = self._compute_executor if self.is_log_site() else self._background_executor
         self.clock.submit_job(executor, function, callback)
 

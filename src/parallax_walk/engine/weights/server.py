@@ -1,6 +1,7 @@
 """Answering other sites' requests for weights."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import product
 
@@ -23,6 +24,9 @@ COPY_REST_RATIO, MAX_COPY_REST_S = 3.0, 10.0
 MIN_WAIT_S = 0.15
 MAX_WAIT_S = 1.8
 MAX_WAITING_REQUEST_COUNT = 64
+# Each load replays up to hundreds of diffs. Beyond this many at a time, only the token's requests
+# start another. The others wait, until their senders have given them up.
+MAX_LOAD_COUNT = 2
 # The request of a site that has just started can overtake its advertisement by up to this time.
 ROUTE_TIMEOUT_S = 10.0
 # A redirect costs a round trip, so it replaces only a wait that is longer than this.
@@ -32,6 +36,8 @@ MIN_REDIRECT_UPLINK_RATIO = 2.0
 # They limit their concurrent uploads of it, but refuse only sites that have other neighbors to ask.
 MIN_VERSION_UPLOAD_LIMIT, LINKS_PER_VERSION_UPLOAD = 2, 5
 MIN_REFUSED_LINK_COUNT = 3
+
+LoadCallback = Callable[[CachedWeights | ParallaxError], None]
 
 
 @dataclass(slots=True)
@@ -67,6 +73,8 @@ class WeightServer:
         # The one request of COPY_PRIORITY for which this site is loading or encoding weights.
         self._copy_request: WeightsRequest | None = None
         self._copy_started_at = self._copy_refused_until = -math.inf
+        # By hash, the callbacks that wait for weights which are being loaded.
+        self._loads: dict[bytes, list[LoadCallback]] = {}
         context.network.subscribe(WeightsRequest, self._receive_request)
 
     @property
@@ -113,11 +121,13 @@ class WeightServer:
             if entry := self._cache.get(weights_hash):
                 self._answer_from_memory(origin, request, entry)
                 return True
+        waited_s = self._context.get_time() - received_at
         for weights_hash in request.weights_hashes:
             if weights_hash in self._files:
+                if not self._may_start_answer(request, weights_hash):
+                    return waited_s > self._fetcher.get_stall_timeout_s(origin)
                 self._answer_from_disk(origin, request, weights_hash)
                 return True
-        waited_s = self._context.get_time() - received_at
         # The reply has begun, so its source is not waiting for `origin`.
         if (
             request.priority < PUBLICATION_PRIORITY
@@ -133,6 +143,29 @@ class WeightServer:
             return False
         self._context.network.send(origin, WeightsMissing(request.request_id))
         return True
+
+    def _may_start_answer(self, request: WeightsRequest, weights_hash: bytes) -> bool:
+        """Copies and versions have limits of their own."""
+        return (
+            len(self._loads) < MAX_LOAD_COUNT
+            or weights_hash in self._loads
+            or self._files.has_snapshot(weights_hash)
+            or not TOKEN_PRIORITY < request.priority < COPY_PRIORITY
+        )
+
+    def _load_weights(self, weights_hash: bytes, callback: LoadCallback) -> None:
+        """Requests for the same weights, as after a timeout, share one load."""
+
+        def finish_load(result: CachedWeights | ParallaxError) -> None:
+            for waiting_callback in self._loads.pop(weights_hash):
+                waiting_callback(result)
+            if self._waiting:
+                self._context.request_poll()
+
+        callbacks = self._loads.setdefault(weights_hash, [])
+        callbacks.append(callback)
+        if len(callbacks) == 1:
+            self._files.load(weights_hash, finish_load)
 
     def _admit_version_upload(self, origin: int) -> bool:
         """Count an upload of a version to `origin`, or return False if the limit is reached."""
@@ -175,7 +208,7 @@ class WeightServer:
 
         base = next(filter(None, map(self._cache.get, request.base_hashes)), None)
         if base is None and (stored_hash := self._find_stored_base(request)):
-            self._files.load(stored_hash, encode_reply)
+            self._load_weights(stored_hash, encode_reply)
         else:
             encode_reply(base)
 
@@ -196,7 +229,7 @@ class WeightServer:
         if self._files.has_snapshot(weights_hash) and not needs_weights:
             self._files.read_snapshot(weights_hash, send_snapshot)
         else:
-            self._files.load(weights_hash, finish_load)
+            self._load_weights(weights_hash, finish_load)
 
     def _send_blob(
         self,

@@ -84,10 +84,6 @@ class Cpu:
         # CPU seconds by kind of work.
         self.used_s: dict[str, float] = defaultdict(float)
 
-    @property
-    def job_count(self) -> int:
-        return len(self._jobs) + self._running_count
-
     def charge_loop(self, kind: str, cost_s: float) -> float:
         """Keep the event loop busy for `cost_s` of CPU time, and return when it is free again."""
         process, duration_s = self._process, self._get_duration_s(cost_s, self._running_count + 1)

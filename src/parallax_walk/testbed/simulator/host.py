@@ -6,6 +6,7 @@ from functools import partial
 from typing import Any
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.compute_queue import ComputeQueue
 from parallax_walk.engine.events import Event
 from parallax_walk.engine.host import Evaluator, Trainer
 from parallax_walk.errors import ParallaxError
@@ -55,6 +56,7 @@ class SimulatedHost(LinkedProcess):
         self.disk_slow_until = self.trainer_hung_until = float("-inf")
         # When a read or a compute job last failed, or the process last lacked CPU time.
         self.impaired_at = float("-inf")
+        self._compute_queue = ComputeQueue(self, self._start_job)
         self.cpu: Cpu | None = None
         self.update_cpu_time()
         self._io_jobs: deque[tuple[Callable[[], Any], Callable[[Any], None]]] = deque()
@@ -120,6 +122,9 @@ class SimulatedHost(LinkedProcess):
             self._schedule_disk_step(self._write_to_disk)
 
     def run_compute(self, function: Callable[[], Any], callback: Callable[[Any], None]) -> None:
+        self._compute_queue.submit_job(function, callback)
+
+    def _start_job(self, function: Callable[[], Any], callback: Callable[[Any], None]) -> None:
         parameter_count = self._simulation.schedule.parameter_count
         delay_s = self._random.uniform(0.0001, 0.001) + COMPUTE_S_PER_PARAMETER * parameter_count
         if self._draw_failure(self._machine.compute_error_share):
