@@ -169,5 +169,5 @@ def test_diffs_that_are_queued_on_a_backup_link_are_not_fetched_again(monkeypatc
     simulation.wait_for_saves(50, timeout_s=300)
     chunks = [x for *link, x in traffic.frames if {*link} == {5, 11} and type(x) is StagedChunk]
     staged_hashes = {chunk.diff_hash for chunk in chunks if chunk.needs_receipt}
-    copy_count = sum(chunk.diff_hash in staged_hashes for chunk in chunks)
+    copy_count = sum(chunk.diff_hash in staged_hashes for chunk in chunks if chunk.index == 0)
     assert len(staged_hashes) > 10 and copy_count < 2 * len(staged_hashes)

@@ -3,6 +3,7 @@
 from functools import partial
 
 from parallax_walk.engine.consensus import backup_writer, receiver_role
+from parallax_walk.engine.log.messages import BackupStored
 from parallax_walk.engine.messages import WeightsChunk, WeightsKept, WeightsMissing, WeightsRequest
 from parallax_walk.engine.weights.server import COPY_PRIORITY
 from parallax_walk.testbed.scenario import create_scenario
@@ -21,7 +22,11 @@ def test_receivers_take_turns_and_all_save_once_the_keepers_return(monkeypatch):
     simulation = create_simulation(24, depth=12, scenario=create_scenario(24, train_ms=1000))
     others = simulation.list_others(list_keepers(simulation))
     traffic = Traffic(simulation)
-    traffic.is_lost = lambda site, neighbor, message: isinstance(message, WeightsKept)
+    # Complete weights outside the log would count as keepers too.
+    traffic.is_lost = lambda site, neighbor, message: (
+        isinstance(message, WeightsKept)
+        or (isinstance(message, BackupStored) and message.base_hash is None)
+    )
     first_step = simulation.checker.chosen[-1].step
 
     def count_downloading_sites():
