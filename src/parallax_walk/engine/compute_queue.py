@@ -13,7 +13,8 @@ MAX_JOB_COUNT = 1024
 REFUSAL_DELAY_S = 0.25
 FULL_MESSAGE = f"{MAX_JOB_COUNT} compute jobs are waiting; this machine is short of CPU time"
 
-Job, JobCallback = Callable[[], Any], Callable[[Any], None]
+Job = Callable[[], Any]
+JobCallback = Callable[[Any], None]
 
 
 class ComputeQueue:
