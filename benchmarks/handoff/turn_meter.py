@@ -45,7 +45,8 @@ class TurnMeter:
         return (
             f"{start_s:3.0f} to {end_s:3.0f} s: "
             f"{sum(list_values('work_s')) / duration_s:5.1f} computing, "
-            f"{counts['saved'] / duration_s:4.1f} saved/s, age {fmean(list_values('age')):5.1f}, "
+            f"{counts['saved'] / duration_s:4.1f} saved/s, "
+            f"{counts['update'] / duration_s:4.1f} appended/s, age {fmean(list_values('age')):5.1f}, "
             f"ancestor to start {fmean(list_values('start_s')):.2f} s, "
             f"end to record {fmean(list_values('wait_s')):.2f} s, "
             f"links {fmean(list_values('hops')):.1f}, "

@@ -33,6 +33,25 @@ def test_visits_of_unpredictable_length_use_the_depth_and_keep_their_shares():
     assert len(counts) == 40 and max(counts.values()) - min(counts.values()) <= 2
 
 
+def test_site_whose_turn_was_announced_awaits_its_receipts():
+    """An overestimated slowdown must not make a site pass with its diff on the way."""
+    simulation = create_simulation(24, 10, link_offsets=(1, 5))
+    simulation.get_visit_s = lambda site: 2.0 * (1, 1, 1.4, 2, 2.8)[site % 5]
+    finished_pass_count = 0
+
+    def count_pass(now, site, event, fields):
+        nonlocal finished_pass_count
+        lookahead = simulation.hosts[site].engine._lookahead
+        if event == "proposed" and fields["kind"] == "pass":
+            finished_pass_count += lookahead.has_result and lookahead.stager.is_leaving_site
+
+    for host in simulation.hosts.values():
+        host.engine.stager._may_append_in_transit = lambda: False
+    simulation.listeners.append(count_pass)
+    assert len(list_authors(collect_records(simulation, 30), Kind.UPDATE)) > 60
+    assert finished_pass_count == 0
+
+
 def test_notices_that_an_acceptor_loses_go_to_another():
     def drop_notices(simulation):
         for site in simulation.list_acceptors()[:3]:

@@ -82,6 +82,9 @@ class EarlyTurn:
             if self._awaits_successor(visit):
                 return None
             return self._append_update(chain.tail, visit, visit.result)
+        if visit.result is not None and lookahead.stager.is_leaving_site:
+            # This site has announced the result, and its receipts are due.
+            return None
         return self._wait_or_pass(visit.origin_at, is_started=True)
 
     def record_pass(self, walk: WalkState) -> WalkState:

@@ -91,6 +91,9 @@ def get_pass_time(
     else:
         download_s = max(0.0, typical_s - schedule.record.typical_visit_ms / 1000)
         pass_at = received_at + is_pacing * (download_s + grace_s)
+    if schedule.may_await_results(site):
+        # While no result waits, a pass would only bring the token to another site without one.
+        pass_at = max(pass_at, received_at + typical_s)
     max_slowdown = MAX_PROTECTED_SLOWDOWN * LEVEL_TOLERANCE
     max_s = max_slowdown * typical_s + grace_s
     if is_pacing and has_too_many_passes(schedule.walk, schedule.depth):

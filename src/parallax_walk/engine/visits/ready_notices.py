@@ -37,6 +37,7 @@ class ReadyNotices:
         self._undelivered: dict[int, int] = {}
         self._recipients: list[int] = []
         self._resend_at = -math.inf
+        self._examined: Schedule | None = None
         # As an upcoming holder: the rounds by site.
         self._received: dict[int, int] = {}
         context.network.subscribe(ReadyNotice, self._receive_notice)
@@ -68,6 +69,9 @@ class ReadyNotices:
     def forward_notices(self, schedule: Schedule) -> None:
         """Send the notices to a site that the token will reach, until a record shows them."""
         context, walk, now = self._context, schedule.walk, self._context.get_time()
+        if schedule is self._examined and now < self._resend_at:
+            return
+        self._examined = schedule
         is_acceptor = context.site in dict(schedule.record.child_acceptors)
         self._undelivered = {
             site: walk_round

@@ -4,7 +4,7 @@ import dataclasses
 import math
 from collections.abc import Iterator
 from functools import cached_property
-from itertools import islice
+from itertools import chain, islice
 
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.pacing import get_pace
@@ -185,6 +185,11 @@ class Schedule:
         sites = self._context.tour_orders.get_order(tour).iterate_predecessors(site)
         return list(islice(filter(self.view.trainable.__contains__, sites), count))
 
+    def may_await_results(self, site: int) -> bool:
+        """Return whether the holder `site` keeps the token for as long as no site has a result."""
+        is_deep = self.has_ready_notices and self.depth >= MIN_HOLDING_DEPTH
+        return is_deep and self._is_deferrable(self.walk, site)
+
     def is_successor_undecided(self, walk: WalkState) -> bool:
         """Return whether the holder of `walk` has a choice of successors, and none has a result."""
         if not self.prefers_ready_sites or self._choose_holder(walk, 1) is not None:
@@ -226,13 +231,22 @@ class Schedule:
     ) -> int | None:
         """Return the site for the turn `route_index`, or None if any candidate may finish first."""
         first = next(self._iterate_candidates(walk, -1, route_index, view), None)
-        if first is None or walk.ready_sites >> first & 1 or not self._is_deferrable(walk, first):
-            return first
+        if first is None:
+            return None
         orders, trainable = self._context.tour_orders, create_site_mask(self.view.trainable)
-        max_count = slowdowns.MAX_PROTECTED_SLOWDOWN * (self.depth + 1)
-        if count_overtaking_sites(walk, orders, trainable, first) >= max_count:
+        # The holder's successor on the tour is mostly one link away, and a deferred site several.
+        order = orders.get_order(get_tour(walk, get_next_round(walk, first)))
+        successor = next(order.iterate_pending(trainable, self.walk.route[0]), first)
+        if first == successor and walk.ready_sites >> first & 1:
             return first
-        return next(self._iterate_candidates(walk, walk.ready_sites, route_index, view), None)
+        max_count = slowdowns.MAX_PROTECTED_SLOWDOWN * (self.depth + 1)
+        if not (walk.ready_sites >> first & 1 or self._is_deferrable(walk, first)) or (
+            count_overtaking_sites(walk, orders, trainable, first) >= max_count
+        ):
+            return first
+        masks = walk.ready_sites & 1 << successor, walk.ready_sites
+        sites = (self._iterate_candidates(walk, mask, route_index, view) for mask in masks if mask)
+        return next(chain.from_iterable(sites), None)
 
     def _iterate_candidates(
         self, walk: WalkState, selected: int, route_index: int, view: NetworkView | None = None
