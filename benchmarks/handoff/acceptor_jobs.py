@@ -25,24 +25,27 @@ from parallax_walk.node.main import MAX_FREE_BYTES, THREAD_SWITCH_INTERVAL_S
 from parallax_walk.workers.allocator import configure_allocator
 
 CHANGED_COUNTS = {0: 0, 16: 573_000, 84: 1_310_000}
-GRID_MULTIPLE, BURST_S, BURST_COUNT = 7, 0.0003, 8
+GRID_MULTIPLE, BURST_S, BURST_COUNT = 13, 0.0003, 8
+# On the grid of private training, the pages of factor A need int32 and those of B int16.
+TENSOR_LENGTH = 1 << 16
 
 
 def create_diff(generator, parameter_count, changed_count):
     page_count = round(changed_count / BLOCK_LENGTH / BLOCKS_PER_PAGE)
     pages = generator.choice(parameter_count // BLOCK_LENGTH // BLOCKS_PER_PAGE, page_count, False)
     indices = (np.sort(pages)[:, None] * BLOCKS_PER_PAGE + np.arange(BLOCKS_PER_PAGE)).reshape(-1)
-    deltas = np.rint(generator.normal(0, 0.9, indices.size * BLOCK_LENGTH)).astype(np.int8)
+    deltas = np.rint(generator.normal(0, 1.3, indices.size * BLOCK_LENGTH)).astype(np.int8)
     return encode_detached_update(Update(deltas, 1.0, indices), parameter_count)
 
 
 def create_jobs(adapter_mb):
     generator, count = np.random.default_rng(0), round(adapter_mb * 1000) * BLOCK_LENGTH
     changed_count = np.interp(adapter_mb, *zip(*CHANGED_COUNTS.items(), strict=True))
-    diffs = [create_diff(generator, count, changed_count) for _ in range(64)]
-    values = generator.normal(0, 30, count)
-    weights = Weights(values.astype(np.int16)).name_linearly()
-    old = Weights((values + generator.normal(0, 9, count)).astype(np.int16))
+    diffs = [create_diff(generator, count, changed_count) for _ in range(16)]
+    is_factor_a = np.arange(count) // TENSOR_LENGTH % 2 == 0
+    values = generator.normal(0, 100, count) + is_factor_a * generator.uniform(-5e5, 5e5, count)
+    weights = Weights(values.astype(np.int32)).name_linearly()
+    old = Weights((values + generator.normal(0, 4, count)).astype(np.int32))
     base, rounded = round_weights(old, GRID_MULTIPLE), round_weights(weights, GRID_MULTIPLE)
     delta = encode_weights(rounded, base, GRID_MULTIPLE)
 
@@ -52,9 +55,10 @@ def create_jobs(adapter_mb):
 
     return {
         "check a diff": lambda: summarize_diff(diffs[0], count),
-        **{f"sum of {size} diffs": create_sum(size) for size in (2, 16, 64)},
+        **{f"sum of {size} diffs": create_sum(size) for size in (2, 16)},
         "round": lambda: round_weights(weights, GRID_MULTIPLE),
         "encode": lambda: encode_weights(rounded, base, GRID_MULTIPLE),
+        "snapshot": lambda: encode_weights(weights, None),
         "decode": lambda: cache.decode_and_verify(delta, base, rounded.weights_hash),
     }
 

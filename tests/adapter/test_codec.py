@@ -15,6 +15,7 @@ from parallax_walk.adapter.codec import (
 from parallax_walk.adapter.update import Update, apply_update, count_block_values, count_blocks
 from parallax_walk.adapter.update_codec import UpdateDecoder, encode_update
 from parallax_walk.adapter.weights import Weights
+from parallax_walk.adapter.weights_hash import PAGE_LENGTH
 from parallax_walk.errors import CorruptDataError
 
 
@@ -236,3 +237,16 @@ def test_rounded_weights_decode_from_any_base_or_its_snapshot(magnitude, base_mu
     assert decode_weights(encode_weights(rounded, None, 9), None) == rounded
     with pytest.raises(CorruptDataError, match="checksum"):
         decode_weights(delta, Weights(values // 2 + 9, 2.0))
+
+
+@pytest.mark.parametrize("edge", [-(2**15) - 1, -(2**15), 2**15 - 1, 2**15])
+def test_wide_weights_have_the_same_pages_whole_and_by_chunks(edge):
+    values = np.zeros(CHUNK_LENGTH + 2 * PAGE_LENGTH + 5, np.int32)
+    values[[0, PAGE_LENGTH, -1]] = 2**20, edge, edge
+    weights, item_size = Weights(values), 2 if -(2**15) <= edge < 2**15 else 4
+    decoded = decode_weights(encode_weights(weights, None), None)
+    for result in (weights, decoded):
+        sizes = [page.itemsize for page in result.pages]
+        assert sizes == [4, item_size, *[2] * (len(sizes) - 3), item_size]
+        assert np.array_equal(result.values, values) and result.magnitude_bound == 2**20
+    assert decoded.weights_hash == weights.weights_hash

@@ -87,11 +87,14 @@ def round_weights(weights: Weights, grid_multiple: int) -> Weights:
     if grid_multiple == 1:
         return weights
     dtype = select_sum_type(weights, weights.grid_step, grid_multiple)
-    chunks = (
-        _divide_values(values.astype(dtype, copy=False), grid_multiple) * grid_multiple
-        for values in _split_chunks(weights)
-    )
-    return Weights(_join_chunks(chunks, weights.parameter_count, dtype), weights.grid_step)
+
+    def round_chunk(values: IntegerArray) -> IntegerArray:
+        quotients = _divide_values(values.astype(dtype, copy=False), grid_multiple)
+        quotients *= grid_multiple
+        return quotients
+
+    chunks = map(round_chunk, _split_chunks(weights))
+    return _join_chunks(chunks, weights.parameter_count, dtype, weights.grid_step)
 
 
 def encode_weights(target: Weights, base: Weights | None, grid_multiple: int = 1) -> bytes:
@@ -123,8 +126,10 @@ def decode_weights(blob: bytes, base: Base) -> Weights:
         decoder.feed_bytes(blob)
         return decoder.get_result()
     parsed = _parse_blob(blob)
-    values = _join_chunks(parsed.decode_chunks(base), parsed.parameter_count, parsed.dtype)
-    return check_checksum(Weights(values, parsed.grid_step), parsed.checksum)
+    chunks, count = parsed.decode_chunks(base), parsed.parameter_count
+    return check_checksum(
+        _join_chunks(chunks, count, parsed.dtype, parsed.grid_step), parsed.checksum
+    )
 
 
 def is_encoded_update(start: bytes | memoryview) -> bool:
@@ -167,19 +172,28 @@ def _split_chunks(weights: Weights) -> Iterator[IntegerArray]:
     return (weights.get_range(start, CHUNK_LENGTH) for start in starts)
 
 
-def _join_chunks(chunks: Iterator[IntegerArray], count: int, dtype: np.dtype) -> IntegerArray:
+def _join_chunks(
+    chunks: Iterator[IntegerArray], count: int, dtype: np.dtype, grid_step: float
+) -> Weights:
     """Allocate after the first chunk, which shows that a diff's base has `count` weights."""
+    if dtype.itemsize > 2:
+        # Narrow pages are copies, so one array of all values would be discarded.
+        return Weights.join_chunks(chunks, grid_step)
     values, start = np.empty(0, dtype), 0
     for chunk in chunks:
         values = values if start else np.empty(count, dtype)
         values[start : start + chunk.size] = chunk
         start += chunk.size
-    return values
+    return Weights(values, grid_step)
 
 
 def _divide_values(values: IntegerArray, divisor: int) -> IntegerArray:
     """Round to the nearest integer."""
-    return values if divisor == 1 else (values + divisor // 2) // divisor
+    if divisor == 1:
+        return values
+    quotients: IntegerArray = values + divisor // 2
+    quotients //= divisor
+    return quotients
 
 
 def _serialize_blob(blob: _Blob) -> bytes:

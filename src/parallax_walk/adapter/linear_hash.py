@@ -13,7 +13,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from parallax_walk.adapter.weights_hash import PAGE_LENGTH, join_pages
+from parallax_walk.adapter.weights_hash import PAGE_LENGTH
 
 # LANE_COUNT residues in the last axis.
 Sums = NDArray[np.uint64]
@@ -31,7 +31,7 @@ _MAX_FLOAT32_MAGNITUDE = 2**24 // (_ROW_LENGTH * (_COEFFICIENT_MASK + 1))
 _COLUMN_COUNT = 8
 # Pages converted at a time. Each NumPy call releases the interpreter lock, and a busy node takes
 # longer to get it back than to hash a page. See journal/separate-machines.md.
-_BATCH_PAGE_COUNT = 96
+_BATCH_PAGE_COUNT = 32
 _SUMS_SIZE = 4 * LANE_COUNT
 # The token waits for the arithmetic on these six numbers, for which NumPy's calls cost more.
 _RESIDUES = struct.Struct(f"<{LANE_COUNT}I")
@@ -53,7 +53,7 @@ def compute_page_sums(
     """Return the sums of each of `pages`, which are those at the ascending `page_indices`."""
     rows = (page_indices[:, None] * _ROWS_PER_PAGE + np.arange(_ROWS_PER_PAGE)).reshape(-1)
     starts = range(0, len(pages), _BATCH_PAGE_COUNT)
-    batches = (join_pages(pages[start : start + _BATCH_PAGE_COUNT]) for start in starts)
+    batches = (pages[start : start + _BATCH_PAGE_COUNT] for start in starts)
     row_sums = _compute_row_sums(batches, rows, parameter_count)
     sums: Sums = row_sums.reshape(-1, _ROWS_PER_PAGE, LANE_COUNT).sum(axis=1) % _MODULUS
     return sums
@@ -77,7 +77,7 @@ def hash_deltas(
     """Return the hash of weights that are `deltas` in the given blocks, and 0 elsewhere."""
     rows = np.arange(-(-parameter_count // _ROW_LENGTH)) if block_indices is None else block_indices
     length = _BATCH_PAGE_COUNT * PAGE_LENGTH
-    batches = (deltas[start : start + length] for start in range(0, deltas.size, length))
+    batches = ([deltas[start : start + length]] for start in range(0, deltas.size, length))
     limit = _MAX_FLOAT32_MAGNITUDE
     is_small = -limit <= deltas.min(initial=0) and deltas.max(initial=0) <= limit
     sums = _compute_row_sums(batches, rows, parameter_count, np.float32 if is_small else np.float64)
@@ -116,7 +116,7 @@ def _create_suffix(grid_step: float, parameter_count: int) -> bytes:
 
 
 def _compute_row_sums(
-    batches: Iterable[NDArray[np.signedinteger]],
+    batches: Iterable[list[NDArray[np.signedinteger]]],
     rows: NDArray[np.signedinteger],
     parameter_count: int,
     dtype: type[np.floating] = np.float64,
@@ -128,10 +128,10 @@ def _compute_row_sums(
     products = np.empty((page_count, _ROWS_PER_PAGE, _COLUMN_COUNT), dtype)
     converted = np.empty((min(page_count, _BATCH_PAGE_COUNT), _ROWS_PER_PAGE, _ROW_LENGTH), dtype)
     for start, batch in zip(range(0, page_count, _BATCH_PAGE_COUNT), batches, strict=True):
-        converted.reshape(-1)[: batch.size] = batch
-        converted.reshape(-1)[batch.size :] = 0
+        output, size = products[start : start + _BATCH_PAGE_COUNT], sum(map(len, batch))
+        np.concatenate(batch, out=converted.reshape(-1)[:size])
+        converted.reshape(-1)[size : len(output) * PAGE_LENGTH] = 0
         # Each page is a product of its own, which is so small that BLAS uses the calling thread.
-        output = products[start : start + _BATCH_PAGE_COUNT]
         np.matmul(converted[: len(output)], coefficients, out=output)
     integers = products.reshape(-1, _COLUMN_COUNT)[: len(rows), :LANE_COUNT].astype(np.int64)
     sums: Sums = (integers % _MODULUS).view(np.uint64) * multipliers[rows] % _MODULUS

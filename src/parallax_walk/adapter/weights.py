@@ -2,7 +2,7 @@
 
 import copy
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -16,7 +16,6 @@ from parallax_walk.adapter.weights_hash import (
     compute_flat_hash,
     compute_page_digests,
     compute_paged_hash,
-    join_pages,
 )
 from parallax_walk.config.model import ModelSpec, TensorSpec, TrainingSettings
 from parallax_walk.errors import CorruptDataError
@@ -49,6 +48,19 @@ class Weights:
             self._values, self._magnitude_bound = None, get_magnitude(array)
         # The share of the pages that are not shared with the weights from which these were made.
         self.changed_share = 1.0
+
+    @classmethod
+    def join_chunks(cls, chunks: Iterable[IntegerArray], grid_step: float) -> "Weights":
+        """Hash each chunk while it is in the CPU's cache. Only the last may end within a page."""
+        result, pages, digests, magnitude = cls.__new__(cls), [], [], 0
+        for chunk in chunks:
+            magnitude = max(magnitude, get_magnitude(chunk))
+            pages += (chunk_pages := split_pages(chunk))
+            digests.append(compute_page_digests(chunk_pages))
+        result.parameter_count = sum(page.size for page in pages)
+        result._set_pages(pages, np.concatenate(digests), grid_step)
+        result._values, result._magnitude_bound, result.changed_share = None, magnitude, 1.0
+        return result
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Weights) and self.paged_hash == other.paged_hash
@@ -86,7 +98,7 @@ class Weights:
         """Return up to `length` values from `start`. Both are multiples of PAGE_LENGTH."""
         if self._values is not None:
             return self._values[start : start + length]
-        return join_pages(self.pages[start // PAGE_LENGTH : (start + length) // PAGE_LENGTH])
+        return np.concatenate(self.pages[start // PAGE_LENGTH : (start + length) // PAGE_LENGTH])
 
     def replace_pages(
         self,
@@ -163,20 +175,20 @@ def split_pages(values: IntegerArray) -> list[IntegerArray]:
         return pages
     if values.dtype != _INT32:
         return list(map(convert_to_canonical_type, pages))
-    narrow, starts = values.astype(_INT16), np.arange(0, values.size, PAGE_LENGTH)
-    narrow.flags.writeable = False
-    is_wide = np.logical_or.reduceat(narrow != values, starts)
-    if is_wide.all():
+    rows = values[: values.size - values.size % PAGE_LENGTH].reshape(-1, PAGE_LENGTH)
+    is_wide = ((rows.min(axis=1) < -(2**15)) | (rows.max(axis=1) >= 2**15)).tolist()
+    is_wide += [convert_to_canonical_type(page).dtype == _INT32 for page in pages[len(rows) :]]
+    if all(is_wide):
         return pages
     # A view of one wide page would keep all of `values` in memory.
     return [
-        _copy_page(page) if is_page_wide else narrow[start : start + PAGE_LENGTH]
-        for page, start, is_page_wide in zip(pages, starts.tolist(), is_wide.tolist(), strict=True)
+        _copy_page(page, _INT32 if is_page_wide else _INT16)
+        for page, is_page_wide in zip(pages, is_wide, strict=True)
     ]
 
 
-def _copy_page(page: IntegerArray) -> IntegerArray:
-    result = page.copy()
+def _copy_page(page: IntegerArray, dtype: np.dtype) -> IntegerArray:
+    result: IntegerArray = page.astype(dtype)
     result.flags.writeable = False
     return result
 

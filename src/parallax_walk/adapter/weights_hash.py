@@ -6,7 +6,6 @@ stored a flat hash of all values, which still names what they wrote. See journal
 
 import struct
 from collections.abc import Iterable
-from itertools import groupby
 
 import numpy as np
 from blake3 import blake3
@@ -20,15 +19,6 @@ Digests = NDArray[np.void]
 
 _PAGED_TRAILER = struct.Struct("<8sdQ")
 _FLAT_TRAILER = struct.Struct("<8sdQB")
-
-
-def join_pages(pages: list[NDArray[np.signedinteger]]) -> NDArray[np.signedinteger]:
-    """Return a new array. NumPy would release the interpreter lock for each page."""
-    runs = [
-        np.frombuffer(bytearray().join(page.data for page in run), dtype)
-        for dtype, run in groupby(pages, key=lambda page: page.dtype)
-    ]
-    return runs[0] if len(runs) == 1 else np.concatenate(runs)
 
 
 def compute_page_digests(pages: Iterable[NDArray[np.signedinteger]]) -> Digests:
