@@ -16,10 +16,13 @@ SITE_COUNT, DEPTH = 24, 6
 
 
 class PrefetchSimulation(RecordedSimulation):
-    """By default, a download takes 80 ms on each link."""
+    """By default, a download takes 40 ms on each link."""
 
-    def __init__(self, monkeypatch, train_ms=250, mbit_s=1.0):
+    def __init__(self, monkeypatch, train_ms=200, mbit_s=2.0):
         monkeypatch.setattr(cohorts, "MAX_TAIL_DEPTH", 0)
+        monkeypatch.setattr(cohorts, "MIN_PREFETCH_COHORT_SIZE", 2)
+        # With equal links and cohorts of two, a download that is long enough would fill the links.
+        monkeypatch.setattr(cohorts, "MIN_PREFETCH_DOWNLOAD_SHARE", 0)
         scenario = create_scenario(SITE_COUNT, train_ms=train_ms)
         sites = tuple(replace(site, uplink_mbit_s=mbit_s) for site in scenario.sites)
         super().__init__(monkeypatch, DEPTH, replace(scenario, sites=sites), 20_000)
@@ -60,6 +63,15 @@ def test_no_prefetch_is_sent_with_long_visits_or_full_links(monkeypatch, options
     assert simulation.checkpoints and not simulation.prefetches
 
 
+def test_no_prefetch_is_sent_while_the_token_is_the_limit(monkeypatch):
+    simulation = PrefetchSimulation(monkeypatch)
+    monkeypatch.setattr(cohorts, "measure_interval_s", lambda record: 0.15)
+    simulation.run_updates(SITE_COUNT // 2)
+    simulation.prefetches.clear()
+    simulation.run_updates(SITE_COUNT)
+    assert not simulation.prefetches
+
+
 def test_site_of_release_0_6_0_gets_no_prefetch(monkeypatch):
     simulation = PrefetchSimulation(monkeypatch)
     monkeypatch.setattr(
@@ -88,7 +100,8 @@ def test_site_asks_again_after_a_faulty_prefetch(monkeypatch, fault):
         send_delta(delivery, *fields, delta)
 
     monkeypatch.setattr(Delivery, "_send_delta", send_faulty_delta)
-    updates = simulation.run_updates(2 * SITE_COUNT)
+    # The timeout for a lost prefetch is about as long as a round.
+    updates = simulation.run_updates(4 * SITE_COUNT)
     assert faulty_sites and len({record.author for record in updates}) == SITE_COUNT
     assert simulation.event_counts["fetch_timed_out" if fault == "lost" else "weights_rejected"]
 

@@ -46,7 +46,9 @@ MAX_SMALL_BASE_SIZE, MIN_VERSION_ROUND_COUNT = 16 << 20, 8
 ROUNDING_VARIANCE_SHARE = 0.5
 # A cohort gets a prefetch only while the depth limits the rate: the time between updates is at most
 # the first multiple of the planned one, and a turnaround at least the second multiple of a visit.
-MAX_PREFETCH_INTERVAL_RATIO, MIN_PREFETCH_TURNAROUND_RATIO = 2.0, 1.5
+MAX_PREFETCH_INTERVAL_RATIO, MIN_PREFETCH_TURNAROUND_RATIO = 1.4, 1.5
+# For a smaller cohort, the acceptor's second sum and encoding cost as much time as it saves.
+MIN_PREFETCH_COHORT_SIZE = 16
 # Its slowest download must take this share of a turnaround, and counts for at most the second.
 MIN_PREFETCH_DOWNLOAD_SHARE, MAX_PREFETCH_DOWNLOAD_SHARE = 0.1, 0.5
 # One checkpoint for each cohort may take at most this share of the links that cohorts share.
@@ -123,7 +125,7 @@ def plan_prefetch_lead(
     interval_s, turnaround_s = measure_interval_s(schedule.record), schedule.turnaround_s
     if not (
         context.manifest.training.privacy.enabled
-        and schedule.depth > MAX_TAIL_DEPTH
+        and cohort_size >= MIN_PREFETCH_COHORT_SIZE
         and 0 < interval_s <= MAX_PREFETCH_INTERVAL_RATIO * schedule.interval_s
         and turnaround_s >= MIN_PREFETCH_TURNAROUND_RATIO * schedule.record.typical_visit_ms / 1000
     ):
