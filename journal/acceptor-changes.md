@@ -44,3 +44,8 @@ The learner hides a rotation, so nothing was changed. What remains is the new le
 
 Every acceptor of those runs had an uplink of 1 Gb/s. Placement knows nothing of a machine's CPU or disk until the site reports a lag, suspensions or a slow disk, but a learner is named only while its log keeps up.
 Sites with slow *visits* do become acceptors, two of seven here. An acceptor's work does not use the trainer, so that was left as it is.
+
+## On separate machines
+
+With default settings, 600 real nodes changed an acceptor six times in 390 s (`5068f39e`, one run), which is the planned rotation. 2,000 nodes did so seven times in 200 s (`2052525f`, one run), where three were planned.
+No log names the cause of a change, so it is unknown whether those four sites were really slow.

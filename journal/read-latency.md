@@ -146,6 +146,20 @@ In the profile, a version cost the nodes 183 core-seconds:
 
 A publication's round now starts at once. Simulated with rounds a second apart, the time from its certificate until it is witnessed fell from 0.7 to 1.0 s to under 0.2 s. It costs one more round for each version.
 
+### On separate machines
+
+One run each, with the nodes spread over machines:
+
+| | 600 sites, `5068f39e`, traced | 2,000 sites, `2052525f` |
+|---|---|---|
+| The publication's round starts at once | No | Yes |
+| Reads answered | 3,882, all | 1,961 of 1,962 |
+| p99, s: whole run; from staging to publication | 0.43; 0.91 | 2.1; 1.3 |
+| From the publishing record until it is witnessed, s | 1.7, 1.25 | 1.24 |
+
+At 600 sites every read above a second during a spread waited for a publication, and the walk's rate did not fall. **At 2,000 sites the target is missed.** Its twelve slowest reads, with the refusal, began between 34 and 48 s,
+before any version. Ten of them waited for the quorum. Why was not examined.
+
 ### What stays open
 
 - **The 17 refusals** of [an earlier run](data-plane-at-scale.md) did not recur. One possible cause was found in the simulator: if every disk takes seconds for an operation, as when all nodes of a testbed share a stalled one,
