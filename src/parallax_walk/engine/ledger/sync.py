@@ -39,6 +39,9 @@ from parallax_walk.storage.layout import MANIFEST_KEY
 T = TypeVar("T")
 
 REQUEST_INTERVAL_S = 3.0
+# Idle sites poll when a witness round reaches them. From this size on, each scans at a random time
+# after it, so that sites on one machine do not all copy rows at once.
+MIN_STAGGERED_MEMBER_COUNT = 50
 MAX_GAP_COUNT = 64
 # An urgent reply delays the token's weights.
 MAX_URGENT_ROW_COUNT = 64
@@ -90,11 +93,23 @@ class LedgerSync:
         context.network.subscribe(LedgerRows, self._receive_rows)
 
     def poll(self) -> None:
-        is_due = self._context.get_time() - self._scanned_at >= REQUEST_INTERVAL_S
-        if is_due and not self._is_scanning:
-            self._scanned_at = self._context.get_time()
+        context = self._context
+        if context.get_time() - self._scanned_at < REQUEST_INTERVAL_S or self._is_scanning:
+            return
+        self._scanned_at = context.get_time()
+        if len(context.topology.static_view.members) < MIN_STAGGERED_MEMBER_COUNT:
+            self._start_scan()
+        else:
+            delay_s = context.random.uniform(0, timeouts.MAX_ROUND_INTERVAL_S)
+            context.host.clock.call_later(delay_s, self._start_scan)
+
+    def _start_scan(self) -> None:
+        """The random delay does not lengthen the interval between scans."""
+        if not self._is_scanning:
+            scanned_at = self._scanned_at
             self._skip_stalled_gaps()
             self._scan_ledger(None)
+            self._scanned_at = scanned_at
             self._run_io(self._scanner.find_unlinked_rows, self._report_unlinked_rows)
 
     def _report_unlinked_rows(self, rows: tuple[LedgerRow, LedgerRow] | None) -> None:
