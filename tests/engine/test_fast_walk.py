@@ -2,18 +2,22 @@
 
 from collections import Counter
 from functools import partial
+from statistics import median
 
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.token_tails import (
     MAX_ANCHOR_AGE_MS,
     create_token_tail,
     expand_token_tail,
 )
-from parallax_walk.engine.log.messages import TokenTail
+from parallax_walk.engine.ledger import sync
+from parallax_walk.engine.log.messages import RelayProbe, TokenTail
 from parallax_walk.engine.log.walk_speed import is_fast_walk
-from parallax_walk.engine.messages import Propose
+from parallax_walk.engine.messages import LedgerRequest, Propose
 from parallax_walk.engine.site import MIN_LOG_POLL_INTERVAL_S
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.records import Ballot, Entry
@@ -24,6 +28,7 @@ from tests.engine.test_diff_log import (
     use_rules_of_large_consortia,  # noqa: F401
 )
 from tests.protocol.chains import create_started_chain
+from tests.simulator.scripted import ScriptedSimulation
 
 SITE_COUNT = 40
 
@@ -117,3 +122,47 @@ def test_tail_extends_only_a_recent_anchor_of_its_term_and_election(changes, is_
     committed = Chain(chain.certificate, (Entry(anchor.replace_fields(**changes), b""),))
     expected = replace(proposal, chain=committed.append_entry(tail)) if is_expanded else None
     assert expand_token_tail(create_token_tail(proposal), committed) == expected
+
+
+def test_token_takes_a_short_detour_around_a_site_of_the_log():
+    simulation = create_simulation(12, 3, link_offsets=(1, 2))
+    network = simulation.hosts[0].engine.context.network
+    relay, _ = network.get_path(3, 0)
+    assert network.avoid_busy_relays(3, {relay}) == (3 - relay, 3)
+    traffic = Traffic(simulation)
+    network.send(3, RelayProbe(b""))
+    assert [neighbor for _, neighbor, _ in traffic.frames] == [3 - relay]
+    assert len(network.avoid_busy_relays(3, set(simulation.sites))) == 2
+
+
+def test_holders_of_a_fast_walk_avoid_the_sites_of_the_log():
+    simulation, avoided_sites = create_fast_simulation(), set()
+
+    def avoid_relays(function, destination, sites):
+        avoided_sites.update(sites)
+        return function(destination, sites)
+
+    for host in simulation.hosts.values():
+        network = host.engine.context.network
+        network.avoid_busy_relays = partial(avoid_relays, network.avoid_busy_relays)
+    simulation.loop.run_for(0.2)
+    assert avoided_sites == set(list_keepers(simulation))
+
+
+def test_idle_sites_do_not_copy_ledger_rows_at_the_moment_of_a_witness_round(monkeypatch):
+    monkeypatch.setattr(timeouts, "ROUND_INTERVAL_PER_MEMBER_S", timeouts.MAX_ROUND_INTERVAL_S)
+    monkeypatch.setattr(sync, "MIN_STAGGERED_MEMBER_COUNT", 20)
+    simulation, delays_s = ScriptedSimulation(20, link_offsets=(1, 3), walk=WalkSettings()), []
+    idle_sites = simulation.list_others(simulation.list_acceptors())
+
+    def observe_frame(site, neighbor, message):
+        if site in idle_sites and isinstance(message, LedgerRequest):
+            engine = simulation.hosts[site].engine
+            delays_s.append(engine.context.get_time() - engine._polled_at)
+
+    for site in idle_sites:
+        simulation.hosts[site].trainer.is_ready = lambda: False
+    simulation.loop.run_for(4)
+    Traffic(simulation).is_lost = observe_frame
+    simulation.loop.run_for(8)
+    assert len(delays_s) > 10 and median(delays_s) > 0.15

@@ -2,11 +2,14 @@
 
 import heapq
 import math
+from collections.abc import Container
 from itertools import pairwise
 
 from parallax_walk.walk.view import UNSTABLE_DELAY_S, NetworkView
 
 RELAY_DELAY_S = 0.0005
+# What a site of the log adds to that in a fast walk. See journal/token-serial-path.md.
+BUSY_RELAY_DELAY_S = 0.015
 # Sending one more copy delays the source's other traffic, the next handoff included.
 EXTRA_COPY_PENALTY = 4.0
 # The weight of the delay up to the site at which a destination joins a SharedTree.
@@ -29,7 +32,9 @@ class PathTree:
         size: int,
         first_hop: int | None,
         link_cost_s: float = 0.0,
+        busy_sites: Container[int] = (),
     ) -> None:
+        self._busy_sites = busy_sites
         self._relay_cost_s = RELAY_DELAY_S + link_cost_s
         self._edges = view.edges
         self._size = size
@@ -60,6 +65,8 @@ class PathTree:
                 continue
             path = (*path, site)
             settled[site] = (cost, path)
+            if site in self._busy_sites:
+                cost += BUSY_RELAY_DELAY_S
             for neighbor, delay_s, bytes_per_s in self._edges[site]:
                 if neighbor not in settled:
                     next_cost = cost + self._relay_cost_s + delay_s + size / bytes_per_s

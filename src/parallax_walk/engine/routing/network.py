@@ -1,7 +1,7 @@
 """Sending messages and blobs to any reachable site, and dispatching what arrives."""
 
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from functools import partial
 from itertools import pairwise
 from typing import Any, TypeVar
@@ -204,6 +204,15 @@ class Network:
 
     def get_path(self, destination: int, size: int) -> Path | None:
         return self._get_tree(size, None).get_path(destination)
+
+    def avoid_busy_relays(self, destination: int, busy_sites: Set[int]) -> Path | None:
+        """Return the path that `send` now takes, around `busy_sites` unless that is much longer."""
+        path = self._get_control_path(destination)
+        if path and not busy_sites.isdisjoint(path[:-1]):
+            tree = PathTree(self.topology.get_view(), self.site, CONTROL_SIZE, None, 0, busy_sites)
+            path = tree.get_path(destination)
+            self._control_paths[destination] = path, self._control_paths[destination][1]
+        return path
 
     def get_cost_s(self, destination: int, size: int) -> float:
         return self._get_tree(size, None).get_cost_s(destination)

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.log.recipients import list_log_sites
+from parallax_walk.engine.log.walk_speed import is_fast_walk
 from parallax_walk.engine.versions.publisher import Publisher, get_version_fields
 from parallax_walk.engine.versions.runs import get_order_fields
 from parallax_walk.engine.visits.committee import CommitteeFields, plan_committee
@@ -81,7 +83,10 @@ class RecordBuilder:
             changes |= self._publisher.choose_versions(parent, current)._asdict()
         has_lookahead = context.manifest.training.get_lookahead_depth(parent.update_count) > 0
         size = 0 if has_lookahead else changes.get("diff_size", parent.diff_size)
-        path = context.network.get_path(receiver, size)
+        if has_lookahead and is_fast_walk(parent):
+            path = context.network.avoid_busy_relays(receiver, list_log_sites(chain))
+        else:
+            path = context.network.get_path(receiver, size)
         serial = context.manifest.serial if kind is Kind.MEMBERSHIP else parent.manifest_serial
         # A committee consists of members of the manifest that its record names.
         is_manifest_current = serial == context.manifest.serial
