@@ -33,10 +33,28 @@ The visit's weights are the record's, rounded as before, so nothing learns less.
 
 - **The floor is about one bit a weight.** A weight changes its rounded value with a probability of a quarter, although 50 updates move it by a third of the rounding step. Leaving out the
   small changes would shrink the message, but would bias the weights toward the prefetch, which makes them older. It was not built.
-- **It is sent only where it helps.** The depth must limit the rate, a turnaround must be at least 1.5 visits, and the links that cohorts share must have room. With 24 sites whose links were all full, 40 updates took
+- **It is sent only where it can help.** The depth must limit the rate, a turnaround must be at least 1.5 visits, and the links that cohorts share must have room. With 24 sites whose links were all full, 40 updates took
   6.7, 7.0 and 7.6 s with it, and 6.4, 5.9 and 7.7 s without. So long visits, a region behind one slow link and a walk that the token or the CPUs limit get none.
 - **A checkpoint waits for a prefetch that it overtakes.** Asking again at once would add a download whenever a link is congested.
 - **It needs no protocol level.** A site asks for it with an appended field, which an acceptor of 0.6.0 ignores.
+
+## With a cost of CPU time
+
+The same simulation with `--cpu --cost job_byte_s=5e-9`, one run each: 28.6 and 29.5 updates a second without the prefetch, and 32.2 and 35.1 with it. An update took 5.5 to 5.9 and 6.6 to 6.9 MB.
+
+**On 120 real nodes at depth 28 it gained nothing.** Cohorts have 8 sites there. Three alternating pairs on 32 cores, with `time_turnaround`; the host was slow in the second and the third. Each cell is without and with it.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Updates a second | 17.8, 17.9 | 11.9, 11.7 | 14.0, 13.4 |
+| Download, ms | 291, 158 | 357, 229 | 301, 189 |
+| Sum, rounding and encoding, ms | 155, 229 | 480, 646 | 388, 498 |
+| An acceptor's compute jobs, ms an update | 7.4, 10.3 | 12.4, 18.7 | 14.5, 19.4 |
+| MB an update | 5.7, 6.6 | 5.5, 6.3 | 5.8, 6.1 |
+
+The download fell as simulated, and the acceptors lost that time again. Their jobs are [several times dearer](running-sum.md#what-failed) than I had measured, and the prefetch doubles their number for each cohort. So it is now sent only to cohorts of 16 or more,
+which need half as many jobs for an update, or fewer. On 600 real nodes at depth 100, the download took 214 ms with it, against 446 in an earlier run without. **Its gain in rate there is simulated only:** that run was limited by the token.
+It also showed that twice the planned time between updates was too lax a sign that the depth is the limit. The ratio is now 1.4.
 
 ## The tree
 
