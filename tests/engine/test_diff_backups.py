@@ -173,7 +173,13 @@ def test_backups_need_no_request_unless_author_and_receiver_are_log_sites():
     simulation.wait_for_saves(60)
     records = [message.record for message in traffic.list_messages(DiffBackupRequest)]
     assert records and all({x.author, x.next_holder.site} <= keepers for x in records)
-    assert not traffic.list_messages(WeightsBackupRequest)
+    # A log site that receives such an update has another site store its snapshot.
+    due = [
+        x for x in simulation.checker.saved.values() if x.step == backup_writer.SNAPSHOT_INTERVAL
+    ]
+    senders = [site for site, _, item in traffic.frames if isinstance(item, WeightsBackupRequest)]
+    assert set(senders) <= keepers & {x.next_holder.site for x in due} and len(senders) <= 1
+    assert not simulation.event_counts["backup_requested"]
 
 
 def test_diffs_are_released_without_versions_and_still_rebuild_the_weights():
