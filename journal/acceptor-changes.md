@@ -25,7 +25,7 @@ These exist, and [follow the role of the coordinator](bugs/overloaded-coordinato
 One of the runs before the change ended early, with a violation of P5. So the gain is fewer downloads of complete weights, and no measurable rate.
 
 - **Yielding without a fresh timeout failed** in two of five seeds. The site's queue drained within a second, but its log needed three more.
-- **At 20 ms acceptors are still replaced,** as sites with repeated suspensions. Nearly every site then reports those.
+- **At 20 ms acceptors are still replaced,** as sites with repeated suspensions. Nearly every site then reports those. That was measured before suspensions, too, made a coordinator yield.
 - Not built: counting a lag only while a minority has one. The lag is measured against the commits, so at most three acceptors ever have one.
 
 ## A planned rotation

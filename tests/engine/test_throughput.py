@@ -84,3 +84,12 @@ def test_log_that_catches_up_only_briefly_is_lagging():
     for tick in range(120):
         monitor.record_state(tick % 20 < 16, tick / 10, tick / 10, download_s=0)
     assert monitor.is_lagging(12)
+
+
+def test_coordinator_stops_yielding_if_its_suspensions_outlast_the_role():
+    monitor = LagMonitor()
+    assert not monitor.update_yielding(0, lambda: False, was_suspended=True)
+    assert monitor.update_yielding(1, lambda: True, was_suspended=True)
+    assert monitor.update_yielding(4, lambda: False, was_suspended=True)
+    assert monitor.update_yielding(7, lambda: False, was_suspended=False)
+    assert not monitor.update_yielding(8, lambda: False, was_suspended=True)

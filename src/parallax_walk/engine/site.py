@@ -415,9 +415,11 @@ class SiteEngine:
 
     def _update_yielding(self) -> bool:
         """A yielding site sets `is_lagging` too, so that release 0.6.0 picks the same successor."""
+        suspensions = self.context.suspensions
         is_yielding = self.diff_log.lag.update_yielding(
             self.context.get_time(),
             lambda: self._coordinator.find_coordinator() == self.context.site,
+            suspensions.is_unstable and suspensions.get_message_delay_s() > 0,
         )
         if is_yielding != self._was_yielding:
             self._was_yielding = is_yielding

@@ -35,11 +35,18 @@ class LagMonitor:
     def is_lagging(self, now: float) -> bool:
         return now < self._lagging_until
 
-    def update_yielding(self, now: float, is_coordinator: Callable[[], bool]) -> bool:
-        """Return whether this site declines to coordinate, although its log does not lag yet."""
-        is_falling_behind = self._behind_s > YIELD_TIMEOUT_SHARE * LAG_TIMEOUT_S
-        if is_falling_behind and now >= self._yielding_until and is_coordinator():
+    def update_yielding(
+        self, now: float, is_coordinator: Callable[[], bool], was_suspended: bool
+    ) -> bool:
+        """Return whether this site declines to coordinate, although it does not count as slow yet.
+
+        `was_suspended` reports a repeated suspension, which a long queue of messages also causes.
+        """
+        is_overloaded = was_suspended or self._behind_s > YIELD_TIMEOUT_SHARE * LAG_TIMEOUT_S
+        if is_overloaded and now >= self._yielding_until and is_coordinator():
             self._behind_s, self._yielding_until = 0.0, now + MIN_LAGGING_S
+        elif was_suspended and now > self._yielding_until - MIN_LAGGING_S + LAG_TIMEOUT_S:
+            self._yielding_until = -math.inf
         return now < self._yielding_until and not self.is_lagging(now)
 
     def record_state(

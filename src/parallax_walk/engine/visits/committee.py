@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.recipients import MAX_LINK_SHARE
+from parallax_walk.overlay.topology import decode_extensions
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.committees import UNKNOWN_VOTER_ID
 from parallax_walk.protocol.records import Committee, Record, Voter, get_quorum_size
@@ -106,7 +107,14 @@ class _SlowSites:
         self._topology = context.topology
 
     def __contains__(self, site: object) -> bool:
-        return isinstance(site, int) and self._topology.is_impaired(site)
+        topology = self._topology
+        if not (isinstance(site, int) and topology.is_impaired(site)):
+            return False
+        # The suspensions of a yielding site may end with its role as the coordinator.
+        item = topology.advertisements.get(site)
+        if item is not None and decode_extensions(item).is_yielding:
+            return item.has_slow_disk or topology.get_measured_rate(site) < math.inf
+        return True
 
 
 def create_committee(context: Context, sites: Iterable[int], parent: Record) -> Committee:
