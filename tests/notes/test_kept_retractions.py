@@ -53,6 +53,21 @@ def test_misdated_text_that_arrives_after_its_retraction_is_not_kept(directory):
     assert read_all_notes(directory) == ["corrected"]
 
 
+def test_unseen_misdated_text_beside_a_later_one_is_not_kept(directory):
+    store_rows(directory, retraction := build_retraction(3))
+    log = [build_row("wrong", FUTURE), retraction, build_row("corrected", 5)]
+    assert answer_question(directory, log, KEEP) is None
+    assert read_all_notes(directory) == ["corrected"]
+
+
+def test_misdated_text_that_was_erased_without_a_question_stays_out(directory):
+    store_rows(directory, wrong := build_row("wrong", FUTURE))
+    store_rows(directory, build_retraction(""))
+    store_rows(directory, build_row("corrected", 5), options=KEEP)
+    store_rows(directory, wrong, build_row("amended", 7))
+    assert read_all_notes(directory) == ["amended"]
+
+
 def test_stored_text_with_a_future_date_is_withheld_and_stays_replaced(directory):
     store_rows(directory, wrong := build_row("wrong", FUTURE))
     log = [build_retraction(3), build_row("corrected", 5)]
@@ -74,11 +89,20 @@ def test_keep_does_not_choose_between_texts_that_nothing_orders(directory):
     assert read_all_notes(directory) == []
 
 
-def test_further_undated_retraction_in_a_full_export_asks_again(directory):
-    log = [build_retraction(""), build_row("second", 3)]
+@pytest.mark.parametrize("other_rows", [[], [build_retraction(FUTURE)]])
+def test_further_undated_retraction_in_a_full_export_asks_again(directory, other_rows):
+    log = [build_retraction(""), *other_rows, build_row("second", 3)]
     assert answer_question(directory, log, KEEP) is None
     store_rows(directory, *log)
     log.append(build_retraction(""))
     assert answer_question(directory, log, KEEP) is None
     store_rows(directory, *log)
     assert read_all_notes(directory) == ["second"]
+
+
+@pytest.mark.xfail(strict=True, reason="the file equals a repetition of the earlier export")
+def test_further_undated_retraction_beside_the_kept_row_asks_again(directory):
+    rows = [build_retraction(""), build_row("second", 3)]
+    answer_question(directory, rows, KEEP)
+    # The hospital now retracts "second", and its export repeats the note's last row.
+    assert prepare_rows(directory, *rows)["error"]

@@ -160,7 +160,7 @@ class HeadMerger:
             if loser.action == Action.UNREADABLE:
                 self._mark_row("unreadable_rows", row_ids[loser])
                 continue
-            if loser.is_live and (changes.is_future(loser) or any(h.is_deletion for h in heads)):
+            if loser.is_live and any(head.is_deletion for head in heads):
                 self._add_mark(key, rule.digest_change(loser))
             # A stored text without a version may become current again.
             is_final = loser in changes.incoming or loser.max_version not in (
@@ -176,6 +176,8 @@ class HeadMerger:
             heads = {head for head in heads if not types or head.max_version[:1] in types}
         others = {*changes.stored, *changes.incoming} - heads
         for head in others:
+            if head.is_live and changes.is_future(head):
+                self._add_mark(key, rule.digest_change(head))
             is_repeatable = head in candidates and changes.is_repeatable(head)
             if head.is_deletion and not (head.is_undated or is_repeatable):
                 for mark in (rule.digest_change(head), rule.ANY_DELETION):

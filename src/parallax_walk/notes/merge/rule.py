@@ -75,7 +75,7 @@ class Changes(NamedTuple):
     # The `text_digest` of a deletion that quotes no text.
     empty_text: bytes = b""
     # Tests for a version that was in the future, or for the `digest_change` of an outdated
-    # deletion or of a note that an answer has erased.
+    # deletion, of a note that an answer has erased, or of a discarded note with such a version.
     has_mark: Callable[[bytes], bool] = frozenset[bytes]().__contains__
     # Whether the run has more deletions without a version than any earlier one.
     has_further_deletion: bool = False
@@ -87,7 +87,7 @@ class Changes(NamedTuple):
         return is_before(self.future_version, head.min_version) or self.has_mark(head.min_version)
 
     def is_misdated_repeat(self, head: Head) -> bool:
-        """Whether `head` is a row with a future version that an answer has already discarded."""
+        """Whether `head` is a row with a future version that an earlier run has discarded."""
         return (
             head.is_live
             and self.is_new(head)
@@ -192,7 +192,12 @@ def _list_open_retractions(heads: Set[Head], changes: Changes) -> set[Head]:
     retractions = set()
     for change in {*changes.stored, *changes.incoming} - heads:
         if change.is_deletion:
-            later = [h for h in heads if h.is_live and is_before(change.max_version, h.min_version)]
+            is_further = change.is_undated and changes.has_further_deletion
+            later = [
+                head
+                for head in heads
+                if head.is_live and (is_further or is_before(change.max_version, head.min_version))
+            ]
             certain = (head for head in later if _is_superseded(change, head, changes))
             if {head.text_digest for head in later} - {head.text_digest for head in certain}:
                 retractions.add(change)
@@ -332,7 +337,10 @@ def _may_be_retracted(live: Head, deletion: Head, changes: Changes, has_two_sour
         return is_within(*versions, clock.max_error_us) or (is_quoted and clock.max_error_us > 0)
     texts = (changes.list_former_texts() | {deletion.text_digest}) - {changes.empty_text, b""}
     if texts and live.text_digest not in texts:
-        return False
+        # With a further new text, the deletion may be between the two.
+        known_texts = texts | {head.text_digest for head in (live, *changes.stored)}
+        has_rival = any(h.is_live and h.text_digest not in known_texts for h in changes.incoming)
+        return has_rival and changes.is_new(live) and changes.is_future(live)
     # It may be the retracted row again.
     return (changes.is_future(live) and not changes.is_future(deletion)) or (
         deletion.is_undated and is_within(*versions, MAX_ZONE_OFFSET_US)
