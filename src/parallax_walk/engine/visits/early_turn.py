@@ -92,7 +92,8 @@ class EarlyTurn:
         schedule, site = self._schedule, self._context.site
         if can_start_in_time(schedule, site) and not self._is_unblocking:
             walk = record_unexpected_pass(walk)
-        passed_sites = walk.passed_sites | schedule.has_ready_notices << site
+        is_counted = schedule.prefers_ready_sites or self._is_unblocking
+        passed_sites = walk.passed_sites | is_counted << site
         return dataclasses.replace(walk, passed_sites=passed_sites)
 
     def record_overrun(self, walk: WalkState, outcome: Outcome) -> WalkState:

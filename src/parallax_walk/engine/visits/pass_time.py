@@ -91,7 +91,7 @@ def get_pass_time(
     else:
         download_s = max(0.0, typical_s - schedule.record.typical_visit_ms / 1000)
         pass_at = received_at + is_pacing * (download_s + grace_s)
-    if schedule.may_await_results(site):
+    if schedule.may_await_results(site) and not has_short_notice:
         # While no result waits, a pass would only bring the token to another site without one.
         pass_at = max(pass_at, received_at + typical_s)
     max_slowdown = MAX_PROTECTED_SLOWDOWN * LEVEL_TOLERANCE

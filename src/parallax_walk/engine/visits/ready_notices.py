@@ -20,6 +20,9 @@ LEAD_TURN_COUNT = 6
 # A site also writes to this many sites before it on the tour. They are few links away, so that a
 # fast token does not leave the tour for want of a notice.
 PREDECESSOR_COUNT = 2
+# While the turns keep the tour's order, only the next holder writes, and only to a holder that has
+# kept the token for this share of a turnaround.
+ORDERED_DELAY_SHARE = 0.1
 # An acceptor sends the same notices to the same site again after this time.
 RESEND_INTERVAL_S = 1.0
 
@@ -52,13 +55,22 @@ class ReadyNotices:
         context, now = self._context, self._context.get_time()
         if not schedule.has_ready_notices:
             return
+        is_ordered = not schedule.prefers_ready_sites
+        if is_ordered and schedule.get_distance(context.site) != 1:
+            return
         if (walk_round := get_next_round(schedule.walk, context.site)) != self._own_round:
-            self._own_round, self._repeat_at, self._repeat_count = walk_round, now, 0
+            self._own_round, self._repeat_count = walk_round, 0
+            self._repeat_at = now + is_ordered * ORDERED_DELAY_SHARE * schedule.turnaround_s
         if now < self._repeat_at or schedule.walk.ready_sites >> context.site & 1:
             return
-        if not self._repeat_count and schedule.prefers_ready_sites:
+        message = ReadySites({context.site: walk_round})
+        if is_ordered:
+            context.network.send(schedule.walk.route[0], message)
+            self._repeat_at = math.inf
+            return
+        if not self._repeat_count:
             for site in schedule.list_predecessors(context.site, PREDECESSOR_COUNT):
-                context.network.send(site, ReadySites({context.site: walk_round}))
+                context.network.send(site, message)
         if acceptors := self._rank_acceptors(schedule):
             acceptor = acceptors[self._repeat_count % len(acceptors)]
             context.network.send(acceptor, ReadyNotice(walk_round))
