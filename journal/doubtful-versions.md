@@ -53,7 +53,18 @@ A modeled year has 5,000 notes, 50 a night and a removal each week. Every run en
 | 2,000,000 CSV notes, at `c2acafc9` | 185, 149 | 179, 194 |
 | 500,000 CSV notes of 50,000 patients, at `1b291c1e`, alternately on an otherwise idle virtual machine whose speed varied by half | 47, 44, 67 | 46, 59, 52 |
 
-Runs of one program differ by up to a third, so these do not show whether the cost is below a tenth. An import after a removal,
+Runs of one program differ by up to a third, so these do not show whether the cost is below a tenth. It was measured again as CPU time, with notes of 200 bytes,
+for which the cost per row weighs most. The machine's load was 20 to 140.
+
+| First import of 2,000,000 CSV notes, CPU seconds | 0.6.0 | New | Ratio |
+|---|---|---|---|
+| Alternately, at `d8e0f607` | 105, 145, 168 | 124, 192, 188 | 1.18, 1.32, 1.12 |
+| Alternately, the new one first, at about `4d47fc66` | 126, 162, 176 | 168, 159, 191 | 1.33, 0.98, 1.09 |
+| Both at once on one core, at `d8e0f607` | 132, 193, 191 | 137, 199, 199 | 1.04, 1.03, 1.04 |
+| Instructions for 20,000 further notes, by cachegrind, at `8f9164e8` | 5.83 billion | 6.09 billion | 1.04 |
+
+CPU time also follows the machine's load: 0.6.0 alone took 105 to 193 s. The two methods that cancel this agree on 4%. The alternating runs do not confirm it, and five of six were worse.
+A modeled year without versions, at `8f9164e8`, asked twice with either release. An import after a removal,
 which hashes the other spellings of each new number, was not timed.
 
 ## The preconditions that stay

@@ -44,3 +44,8 @@ No such step exists if most sites were wiped, or with `--absent-sites-stopped`. 
 
 **What stays.** Until the partition ends, the cut-off side answers from its own model, and the image has forgotten what it spent in the new generation.
 After a recovery in which no majority had its state, or at a site that runs 0.6.0, the saves are dropped under the declared loss.
+
+## On real nodes
+
+Nine nodes, one run each. With an image from 15 s before the partition, the cut-off side answered no fresh read, and all nine then joined the new generation without an alarm.
+With an image from the moment of the cut, a reader went back to step 13. No save was lost, and all five sites of that side raised the alarm.

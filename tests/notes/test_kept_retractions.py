@@ -106,3 +106,11 @@ def test_further_undated_retraction_beside_the_kept_row_asks_again(directory):
     answer_question(directory, rows, KEEP)
     # The hospital now retracts "second", and its export repeats the note's last row.
     assert prepare_rows(directory, *rows)["error"]
+
+
+@pytest.mark.xfail(strict=True, reason="a retraction with a future date hides a later one")
+def test_keep_after_a_misdated_retraction_takes_no_retracted_text(directory):
+    store_rows(directory, build_retraction(FUTURE, "first"))
+    log = [build_row("wrong", 6), build_retraction(6), build_row("corrected", "")]
+    prepare_rows(directory, *log, options=KEEP)
+    assert "wrong" not in read_all_notes(directory)
