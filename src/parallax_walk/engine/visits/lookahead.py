@@ -119,7 +119,9 @@ class Lookahead:
         if self._visit is not None:
             self._prepare_turn(schedule)
         # During a series of removals the site passes at once, so its turn need not be deferred.
-        if self._is_result_due() or (self.has_discarded_visit and self.pass_count):
+        is_due = self._is_result_due() or (self.has_discarded_visit and self.pass_count)
+        # A result that has missed a turn is no reason for a punctual holder to pass.
+        if is_due and (schedule.prefers_ready_sites or not self.pass_count):
             self.notices.announce_result(schedule)
 
     def require_visit(self, chain: Chain) -> EarlyVisit | None:
