@@ -21,6 +21,8 @@ from tests.engine.test_diff_log import (
 from tests.simulator.scripted import ScriptedSimulation
 
 SITE_COUNT, DEPTH = 12, 3
+# On a faster simulated link these small diffs are not queued, and a probe overtakes them.
+LINK_MBIT_S = 5
 
 
 def delay_messages(simulation, message_type, delay_s, on_delivery=lambda message: None):
@@ -75,7 +77,7 @@ def collect_unconfirmed_records(simulation, received_hashes, duration_s, min_lag
 
 
 def test_token_does_not_wait_for_the_receipts_of_distant_acceptors():
-    simulation = create_simulation(SITE_COUNT, DEPTH)
+    simulation = create_simulation(SITE_COUNT, DEPTH, link_mbit_s=LINK_MBIT_S)
     received_hashes = delay_receipts(simulation, 0.3)
     records = collect_unconfirmed_records(simulation, received_hashes, 6)
     simulation.wait_for_saves(2 * SITE_COUNT)
@@ -84,7 +86,7 @@ def test_token_does_not_wait_for_the_receipts_of_distant_acceptors():
 
 
 def test_holder_waits_for_the_receipts_beside_neighbors_that_do_not_answer_probes():
-    simulation = create_simulation(SITE_COUNT, DEPTH)
+    simulation = create_simulation(SITE_COUNT, DEPTH, link_mbit_s=LINK_MBIT_S)
     received_hashes = delay_receipts(simulation, 0.3)
     Traffic(simulation).is_lost = lambda site, neighbor, message: isinstance(message, RelayReceipt)
     simulation.wait_for_saves(2 * DEPTH)
@@ -94,7 +96,7 @@ def test_holder_waits_for_the_receipts_beside_neighbors_that_do_not_answer_probe
 
 
 def test_holder_waits_for_the_receipts_after_a_diff_whose_quorum_was_late():
-    simulation = create_simulation(SITE_COUNT, DEPTH)
+    simulation = create_simulation(SITE_COUNT, DEPTH, link_mbit_s=LINK_MBIT_S)
     received_hashes = delay_receipts(simulation, staging.MAX_TRANSIT_S)
     simulation.wait_for_saves(3 * SITE_COUNT)
     step = simulation.checker.chosen[-1].step
@@ -103,7 +105,7 @@ def test_holder_waits_for_the_receipts_after_a_diff_whose_quorum_was_late():
 
 
 def test_holder_waits_for_the_receipts_while_commits_lag():
-    simulation = create_simulation(SITE_COUNT, DEPTH)
+    simulation = create_simulation(SITE_COUNT, DEPTH, link_mbit_s=LINK_MBIT_S)
     received_hashes = delay_receipts(simulation, 0.3)
     delay_messages(simulation, Votes, 1.8)
     simulation.loop.run_for(3)
@@ -114,7 +116,7 @@ def test_holder_waits_for_the_receipts_while_commits_lag():
 
 @pytest.mark.parametrize("is_acceptor", [False, True])
 def test_site_whose_uplink_has_just_become_slow_appends_no_diff_that_is_still_on_it(is_acceptor):
-    simulation = create_simulation(SITE_COUNT, DEPTH, link_mbit_s=100)
+    simulation = create_simulation(SITE_COUNT, DEPTH, link_mbit_s=LINK_MBIT_S)
     keepers = list_keepers(simulation)
     site = keepers[-2] if is_acceptor else simulation.list_others(keepers)[0]
     traffic = Traffic(simulation)
@@ -132,7 +134,7 @@ def test_site_whose_uplink_has_just_become_slow_appends_no_diff_that_is_still_on
 
 
 def test_learner_is_admitted_although_no_holder_needs_its_receipt(monkeypatch):
-    simulation = create_simulation(SITE_COUNT, 1)
+    simulation = create_simulation(SITE_COUNT, 1, link_mbit_s=LINK_MBIT_S)
     simulation.get_visit_s = lambda site: 0.4
     delay_receipts(simulation, 0.3)
     simulation.wait_for_saves(2 * SITE_COUNT)
@@ -142,7 +144,7 @@ def test_learner_is_admitted_although_no_holder_needs_its_receipt(monkeypatch):
 
 
 def test_holder_waits_for_the_receipts_while_the_network_depends_on_a_backup_link():
-    simulation = create_simulation(SITE_COUNT, DEPTH)
+    simulation = create_simulation(SITE_COUNT, DEPTH, link_mbit_s=LINK_MBIT_S)
     for host in simulation.hosts.values():
         host.engine.context.network._estimate_queue_delay_s = lambda: 1.0
     received_hashes, step = delay_receipts(simulation, 0.3), get_newest_step(simulation)

@@ -26,6 +26,8 @@ class RelayProbe(Message, frozen=True, tag=124):
     """Follows the chunks of a staged diff to a neighbor. Release 0.6.0 does not answer it."""
 
     diff_hash: bytes
+    # The neighbor is a recipient itself, and answers only if it has the intact diff.
+    is_recipient: bool = False
 
 
 class RelayReceipt(Message, frozen=True, tag=125):

@@ -131,8 +131,9 @@ class DiffStager:
     def _probe_relays(self, tree: list[Branch]) -> None:
         """A probe has the priority of the chunks, so it crosses each link after them."""
         self._sites_by_relay = {branch.site: list_destinations([branch]) for branch in tree}
-        probe = RelayProbe(self._diff_hash)
-        self._context.network.send_to_neighbors(self._sites_by_relay, probe, ACCEPTOR_PRIORITY)
+        for branch in tree:
+            probe = RelayProbe(self._diff_hash, branch.is_destination)
+            self._context.network.send_to_neighbors([branch.site], probe, ACCEPTOR_PRIORITY)
 
     def _may_append_in_transit(self) -> bool:
         """A diff that has left this site delays no commit, however slow its uplink has become."""
@@ -181,7 +182,8 @@ class DiffStager:
                 self._context.request_poll()
 
     def _receive_probe(self, origin: int, probe: RelayProbe) -> None:
-        self._context.network.send_to_neighbors([origin], RelayReceipt(probe.diff_hash))
+        if not probe.is_recipient or self._pool.get_diff(probe.diff_hash) is not None:
+            self._context.network.send_to_neighbors([origin], RelayReceipt(probe.diff_hash))
 
     def _receive_relay_receipt(self, origin: int, receipt: RelayReceipt) -> None:
         if receipt.diff_hash == self._diff_hash:
