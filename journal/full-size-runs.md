@@ -9,3 +9,10 @@ On 32 cores, 600 nodes stop near 20 updates a second for lack of CPU time, and 2
 
 At 75 updates a second, 600 nodes need about 100 cores, and the machines should be at most half busy. 2,000 nodes need 230 GB. The estimated need for both is
 24 machines of 8 cores and a small one for the readers, for one traced run of each, of about 7 and 4 minutes.
+
+Those runs left a third question, which needs the same number of cores:
+
+3. How does the finished engine compare with release 0.6.0, alternately and three times, on both workloads? Do 2,000 sites keep their rate for 10 minutes, and what do the snapshots of the rounds cost?
+
+Steal moves between machines within minutes, so two groups of 12 machines run the two releases at the same time, and swap after each run. Both groups together then make one traced run.
+The 2,000 sites alternate on 24 further machines. The estimate is 45 minutes.
