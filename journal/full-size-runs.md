@@ -16,3 +16,6 @@ Those runs left a third question, which needs the same number of cores:
 
 Steal moves between machines within minutes, so two groups of 12 machines run the two releases at the same time, and swap after each run. Both groups together then make one traced run.
 The 2,000 sites alternate on 24 further machines. The estimate is 45 minutes.
+
+4. How many sites compute with the 84 MB adapter at depth 16, in a run that publishes a version? On 32 cores, the 48 evaluations of that size never ended within a run.
+   The estimated need is 6 machines, for the same time.
