@@ -18,6 +18,7 @@ from tests.engine.test_diff_log import (
     list_keepers,
     use_rules_of_large_consortia,  # noqa: F401
 )
+from tests.engine.test_failing_candidate import drop_sent_weights
 from tests.simulator.scripted import ScriptedSimulation
 
 SITE_COUNT, DEPTH = 12, 3
@@ -173,3 +174,16 @@ def test_diffs_that_are_queued_on_a_backup_link_are_not_fetched_again(monkeypatc
     staged_hashes = {chunk.diff_hash for chunk in chunks if chunk.needs_receipt}
     copy_count = sum(chunk.diff_hash in staged_hashes for chunk in chunks if chunk.index == 0)
     assert len(staged_hashes) > 10 and copy_count < 2 * len(staged_hashes)
+
+
+def test_walk_resumes_if_a_diff_that_was_appended_in_transit_reaches_no_acceptor():
+    """The author's neighbors only relay its chunks, which every recipient then discards."""
+    simulation = create_simulation(20, DEPTH, link_offsets=(1, 2), link_mbit_s=LINK_MBIT_S)
+    keepers = set(list_keepers(simulation))
+    endpoints = simulation.links.endpoints
+    site = min(simulation.list_others(keepers), key=lambda x: len(keepers & endpoints[x].keys()))
+    drop_sent_weights(simulation, site)
+    # The sites that wait for checkpoints pass until the election.
+    simulation.checker.eligibility.slowness.has_hidden_fault = True
+    simulation.wait_for_saves(4 * 20, timeout_s=70)
+    assert 1 <= simulation.event_counts["regenerated"] <= 2

@@ -91,7 +91,7 @@ class Watchdog:
         is_running = self._context.topology.is_running(watched)
         if not is_running and now - self._progress_at > timeouts.STOPPED_GRACE_S:
             return True
-        if self._is_orphaned():
+        if self._is_orphaned() or self._is_blocked_by_diff():
             return True
         if self._weights.is_expecting(tail.weights_hash):
             return False
@@ -133,6 +133,16 @@ class Watchdog:
         self._orphaned_since = min(self._orphaned_since, now) if is_stopped else math.inf
         idle_s = now - max(self._orphaned_since, self._replica.committed_at)
         return idle_s > timeouts.ORPHAN_TIMEOUT_S and self.get_candidate_ballot() is None
+
+    def _is_blocked_by_diff(self) -> bool:
+        """A running author may have appended a diff in transit that it cannot deliver."""
+        stalled_s = self._context.get_time() - self._replica.committed_at
+        return (
+            stalled_s > timeouts.COMMIT_TIMEOUT_S
+            and self._log.has_unobtainable_diff()
+            and stalled_s > timeouts.COMMIT_TIMEOUT_S + 4 * self._weights.get_stall_timeout_s()
+            and self.get_candidate_ballot() is None
+        )
 
     def _record_heartbeat(self, heartbeat: RecordHeartbeat) -> None:
         watched, proposal = self.get_watched(), heartbeat.proposal

@@ -171,6 +171,16 @@ class DiffLog:
         holder = prefix.tail.next_holder
         return holder.site if holder and chain.has_gap else None
 
+    def has_unobtainable_diff(self) -> bool:
+        """Return whether no source, the author included, has delivered an uncommitted diff."""
+        anchor_slot = self._replica.anchor.slot
+        return any(
+            record.slot > anchor_slot
+            and self.lacks_diff(record)
+            and self._pool.has_failed(get_diff_hash(record) or b"")
+            for record in self._unlogged.values()
+        )
+
     def _is_spare(self, chain: Chain) -> bool:
         """Only a voter can end a stall, and a gap between two bursts of updates is no stall."""
         context, now = self._context, self._context.get_time()
