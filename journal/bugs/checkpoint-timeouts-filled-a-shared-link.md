@@ -1,6 +1,6 @@
 # Sites behind a shared link asked again for checkpoints that were only queued
 
-**Found** in the simulator: 160 sites, 19 of them behind one link of 20 Mb/s. The link was offered up to 187% of its rate, and the walk fell from 13 updates a second to 2.4.
+**Found** in the simulator: 160 sites, 20 of them behind one link of 20 Mb/s. The link was offered up to 187% of its rate, and the walk fell from 13 updates a second to 2.4.
 
 **Cause.** A site sees no byte of its checkpoint while those of other sites cross the link, and gave up after about 2 s. Another acceptor then sent it one of its own, into the same queue.
 The allowance for such a queue applied only to a link that had taken over from a faster one, or that was an outlier.

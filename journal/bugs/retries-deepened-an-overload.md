@@ -10,6 +10,10 @@ certificate repeated its record to the whole log each second, and each repeat dr
 the known delay of commits, or when a site is lost. It still repeats it to the receiver each second, and the holder's heartbeat is unchanged.
 A staged diff waits eight times as long for its receipts while no link has changed.
 
+**A regression of that fix,** found by an independent test on 14 real nodes: after a pause of four acceptors, some healthy sites staged every later diff 8 s late. A lost copy counted as an owed
+receipt, and each later receipt removed only the oldest debt, so the debts never ran out. With two of them the first copy is withheld until the timeout, which had become eight times as long.
+A receipt now settles its own diff and all earlier ones, and a withheld copy waits only for the short timeout.
+
 **Tests.** `tests/engine/test_retries_under_load.py`. [Ending an overload](../ending-an-overload.md) has the rates.
 
 **Cost.** If frames are lost while every link stays up, a read's second retry comes after 1 s instead of 0.5 s, and its third after 3.25 s. A diff that is lost

@@ -13,7 +13,7 @@ from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.protocol.messages import ReadIndexRequest, Votes
 from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite, create_scenario
-from tests.engine.test_diff_log import create_simulation, list_keepers
+from tests.engine.test_diff_log import Traffic, create_simulation, list_keepers
 
 
 def delay_messages(simulation, sites, message_type, delay_s):
@@ -56,6 +56,23 @@ def test_diff_is_not_sent_again_to_late_acceptors_while_the_links_stay_up():
     simulation.loop.run_for(6)
     counts = Counter((site, x.diff_hash, x.index) for site, _, x in arrivals if x.needs_receipt)
     assert max(counts.values()) == 1
+
+
+def test_lost_diffs_do_not_delay_the_later_ones_of_their_author():
+    simulation = create_simulation(12, scenario=create_scenario(12, train_ms=400))
+    simulation.checker.eligibility.slowness.has_hidden_fault = True
+    site, traffic = simulation.list_others(list_keepers(simulation))[0], Traffic(simulation)
+    stager = simulation.hosts[site].engine.stager
+    traffic.is_lost = lambda sender, _, message: sender == site and type(message) is StagedChunk
+    assert simulation.loop.run_until(lambda: stager._resend_count == 1, 15)
+    traffic.is_lost = lambda *_: False
+
+    def count_updates():
+        return sum(x.author == site and x.visit is not None for x in simulation.checker.chosen)
+
+    count = count_updates()
+    assert simulation.loop.run_until(lambda: count_updates() > count, 20)
+    assert simulation.loop.run_until(lambda: count_updates() > count + 3, 6)
 
 
 def test_checkpoint_that_is_queued_on_a_shared_link_is_not_requested_again():

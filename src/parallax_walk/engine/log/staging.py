@@ -35,8 +35,8 @@ class DiffStager:
         self._recipients: set[Holder] = set()
         self._receipts: set[Holder] = set()
         self._sent_at, self._resend_count, self._link_count = 0.0, 0, 0
-        # When each diff was sent to a process that has not sent its receipt.
-        self._owed_times: dict[Holder, list[float]] = {}
+        # By process, the send time and the hash of each diff since its last receipt, oldest first.
+        self._owed_times: dict[Holder, list[tuple[float, bytes]]] = {}
         # The sites whose receipts for the newest diff showed that their logs are up to date.
         self.current_sites: set[int] = set()
         # The view and the chain under which the diff has its quorum, and no site still needs it.
@@ -79,7 +79,7 @@ class DiffStager:
         sites = list_recipient_sites(context, chain) & view.reachable
         holders, now = list(map(context.topology.get_holder, sorted(sites))), context.get_time()
         self._owed_times = {
-            holder: [t for t in self._owed_times.get(holder, ()) if now - t < OWED_TIMEOUT_S]
+            holder: [x for x in self._owed_times.get(holder, ()) if now - x[0] < OWED_TIMEOUT_S]
             for holder in holders
         }
         recipients = [
@@ -96,7 +96,7 @@ class DiffStager:
             self._recipients.update(recipients)
             self._sent_at, self._link_count = now, context.network.count_links()
             for holder in recipients:
-                self._owed_times[holder].append(now)
+                self._owed_times[holder].append((now, diff_hash))
             priorities = {site: ACCEPTOR_PRIORITY for site, _ in recipients if site != context.site}
             tree = self._pool.send_diff(diff_hash, diff, priorities, needs_receipt=True)
             # The previous diff shows nothing about the queue of a link that has since taken over.
@@ -163,7 +163,9 @@ class DiffStager:
         context = self._context
         timeout_s = RESEND_TIMEOUT_S + 3 * context.network.estimate_transfer_s(context.site, size)
         factor = 2 ** min(self._resend_count, MAX_BACKOFF_EXPONENT)
-        if context.network.count_links() == self._link_count:
+        # A copy that was withheld for owed receipts is neither late nor lost.
+        is_sent = self._recipients.issuperset(self._owed_times)
+        if is_sent and context.network.count_links() == self._link_count:
             factor = min(STABLE_LINKS_FACTOR * factor, 2**MAX_BACKOFF_EXPONENT)
         return context.get_time() - self._sent_at > factor * timeout_s
 
@@ -171,7 +173,10 @@ class DiffStager:
         topology = self._context.topology
         if origin not in topology.advertisements:
             return
-        del self._owed_times.get(topology.get_holder(origin), [])[:1]
+        # Copies arrive in order, so those that were sent before or with this one are settled too.
+        owed = self._owed_times.get(topology.get_holder(origin), [])
+        while any(diff_hash == receipt.diff_hash for _, diff_hash in owed):
+            del owed[0]
         if receipt.diff_hash == self._diff_hash:
             had_quorum = self._has_quorum()
             self._receipts.add(topology.get_holder(origin))
