@@ -1,3 +1,57 @@
 # Ending an overload
 
-The causes are in [one bug](bugs/retries-deepened-an-overload.md) and [another](bugs/late-keepers-caused-downloads.md).
+## Problem
+
+With 2,000 real nodes, the walk nearly stopped once its acceptors were short of CPU time. The aim: starve the acceptors, or all nodes, for a minute at the full rate.
+The rate should fall about in proportion, and be back within 30 s.
+
+## Method
+
+    python -m benchmarks.handoff.create_scenario --sites 120 --sites-per-region 20 --private --adapter-mb 16 \
+        --train-ms 500 --publish-interval-s 120 > 120.json
+    python -m benchmarks.handoff.simulate_data_plane 120.json 80 --cpu --scale 64 --warmup 8 --duration 15 \
+        --windows 7 --fault starve:all --cores 0.2 --fault-windows 4
+
+**Everything here is simulated,** with [fixed costs of CPU time](simulated-cpu-time.md), one seed and one run each. An acceptor uses about 0.9 cores at the full rate.
+The commits of a pair also differ by other work on the acceptors and the token. `benchmarks/faults/cpu_starvation.py` makes the same test on real nodes.
+
+## What fed the overload
+
+| Feedback | How it showed | Remedy |
+|---|---|---|
+| Late keepers caused downloads, each with a replay | The real run, and a scripted case | [Cumulative reports](late-keepers.md) |
+| A read asked seven acceptors up to 24 times | 44% of all frames at 0.1 cores | [Backoff](bugs/retries-deepened-an-overload.md) while no quorum replies |
+| Each uncommitted author repeated its record to the log every second | 13% of the frames, with the replies | Repeats follow the known delay of commits |
+| Whole diffs were sent again after 1.2 s | About five copies of each diff | Eight times the timeout while no link changes |
+| The `unstable` flag flapped | Seen with 12 sites. Advertisements were 17% of the frames with 120 | [It lasts for a stable run](bugs/unstable-flag-flapped.md) |
+| Repeated requests for weights each started a replay | From the code | [Shared and bounded](bugs/unbounded-compute-jobs.md) |
+| Visits that share cores overran their deadline | A scripted case | [The depth halves](bugs/shared-cores-lost-every-visit.md) |
+
+Links are reliable streams, so a missing reply means a loss only if a link has gone down. The retries therefore back off while the number of live links is unchanged.
+A probe that asks an acceptor whether it has a diff was not built: it would cost a third of the frames of a resend, and release 0.6.0 would not answer it.
+
+## Results
+
+Committed updates a second. Every row already has the cumulative reports, so the gain of those was not measured by itself.
+
+| Starved | Share of an acceptor's need | Engine | Before | During the minute | First 15 s after | Next 15 s |
+|---|---|---|---|---|---|---|
+| Acceptors, 0.2 cores | 23% | Fixed timers | 49 | 7.1, or 14% | 43 | 47 |
+| | | All remedies | 50 | 11.0, or 22% | 47 | 54 |
+| All, 0.2 cores | 23% | Fixed timers | 50 | 4.8, or 9% | 38 | 47 |
+| | | All remedies | 50 | 7.6, or 15% | 46 | 53 |
+| All, 0.1 cores | 11% | Fixed timers | 50 | 0.5, or 1% | 36 | 47 |
+| | | Reads, records and the flag | 50 | 1.8, or 4% | 30 | not run |
+| | | Diffs too | 46 | 2.2, or 5% | 34 | 42 |
+
+In the first two rows, sites that became acceptors during the minute were not starved. That raised the second row's last window, and the acceptors' mean to 0.24 cores.
+
+`tests/simulator/test_cpu_starvation.py` repeats this on 20 sites with the checker on. It guards the property, but also passes with the fixed timers, which 20 sites are too few to show.
+
+**A wrong guess:** I expected the overload to outlast its cause. With the cumulative reports it did not, even with fixed timers. The timers cost the rate during the shortage.
+
+## What stands in the way
+
+With all sites starved, the rate falls further than the CPU time. At 0.1 cores an acceptor still spent 0.045 on frames at 2 updates a second, where its share of the full rate's cost
+is 0.012. Reads, witness rounds, statuses, advertisements and relaying do not fall with the rate. Its jobs took 20 ms an update instead of 9, probably since sums and cohorts get smaller.
+The visits in flight also take 14 s of such an acceptor's time, so a save then waits up to 40 s.
