@@ -25,7 +25,7 @@ The commits of a pair also differ by other work on the acceptors and the token. 
 | Whole diffs were sent again after 1.2 s | About five copies of each diff | Eight times the timeout while no link changes |
 | The `unstable` flag flapped | Seen with 12 sites. Advertisements were 17% of the frames with 120 | [It lasts for a stable run](bugs/unstable-flag-flapped.md) |
 | Repeated requests for weights each started a replay | From the code | [Shared and bounded](bugs/unbounded-compute-jobs.md) |
-| Visits that share cores overran their deadline | A scripted case | [The depth halves](bugs/shared-cores-lost-every-visit.md) |
+| Visits that share cores overran their deadline | A scripted case | None. [A falling depth was built and removed](depth-under-overruns.md) |
 
 Links are reliable streams, so a missing reply means a loss only if a link has gone down. The retries therefore back off while the number of live links is unchanged.
 A probe that asks an acceptor whether it has a diff was not built: it would cost a third of the frames of a resend, and release 0.6.0 would not answer it.

@@ -72,10 +72,8 @@ def test_state_that_release_0_5_0_wrote_under_lookahead_continues():
 def test_fields_of_a_later_release_survive_a_turn():
     view, appended = create_view([6, 6]), [7, {"name": [b"value"]}]
     state = repair_walk(WalkState(), view, 0, "sweep", 0, b"", False)
-    # The empty exclusions, masks and overruns are omitted only if they are the last fields.
-    data = msgpack.encode(
-        [*msgpack.decode(encode_walk_state(state)), [], b"", b"", None, *appended]
-    )
+    # The empty exclusions and masks are omitted only if they are the last fields.
+    data = msgpack.encode([*msgpack.decode(encode_walk_state(state)), [], b"", b"", *appended])
     state = advance_walk(decode_walk_state(data), view, state.route[0], "sweep", 0, b"")
     state = repair_walk(add_steps(state, 3, 1), view, 0, "sweep", 0, b"", True)
     assert msgpack.decode(encode_walk_state(state))[-2:] == appended

@@ -11,7 +11,6 @@ import zstandard
 
 from parallax_walk.errors import CorruptDataError
 from parallax_walk.protocol.records import Holder
-from parallax_walk.walk.overruns import Overruns
 from parallax_walk.walk.region_skew import SkewEstimate
 
 ROUTE_LENGTH = 16
@@ -98,8 +97,6 @@ class WalkState:
     # turn was a pass. Both only affect speed. See walk/ready_sites.py.
     ready_sites: int = 0
     passed_sites: int = 0
-    # None unless a recent visit has overrun its deadline.
-    overruns: Overruns | None = None
     # The encoded fields that a later release has appended, which every holder passes on.
     unknown_fields: tuple[bytes, ...] = ()
 
@@ -132,7 +129,6 @@ class _EncodedState(msgspec.Struct, array_like=True):
     exclusions: Annotated[tuple[Exclusion, ...], msgspec.Meta(max_length=MAX_PENALTY_COUNT)] = ()
     ready_sites: _SiteMask = b""
     passed_sites: _SiteMask = b""
-    overruns: Overruns | None = None
 
 
 _REQUIRED_FIELD_COUNT = _EncodedState.__struct_fields__.index("exclusions")
@@ -197,7 +193,6 @@ def encode_walk_state(state: WalkState) -> bytes:
         exclusions=state.exclusions,
         ready_sites=_encode_mask(state.ready_sites),
         passed_sites=_encode_mask(state.passed_sites),
-        overruns=state.overruns,
     )
     unknown_fields = map(msgspec.Raw, state.unknown_fields)
     fields = [*msgspec.structs.astuple(encoded), *unknown_fields]
@@ -242,7 +237,6 @@ def decode_walk_state(data: bytes) -> WalkState:
         encoded.exclusions,
         int.from_bytes(encoded.ready_sites, "little"),
         int.from_bytes(encoded.passed_sites, "little"),
-        encoded.overruns,
         tuple(map(bytes, _FIELD_DECODER.decode(data)[len(encoded.__struct_fields__) :])),
     )
 

@@ -31,7 +31,6 @@ from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Kind, Record
-from parallax_walk.walk.overruns import record_visit
 from parallax_walk.walk.slowdowns import record_unexpected_pass
 from parallax_walk.walk.state import WalkState
 
@@ -95,16 +94,6 @@ class EarlyTurn:
         is_counted = schedule.prefers_ready_sites or self._is_unblocking
         passed_sites = walk.passed_sites | is_counted << site
         return dataclasses.replace(walk, passed_sites=passed_sites)
-
-    def record_overrun(self, walk: WalkState, outcome: Outcome) -> WalkState:
-        """Return the child's `walk` after an update or a failed visit."""
-        schedule, deadline_s = self._schedule, self._context.manifest.walk.visit_deadline_s
-        has_overrun = outcome.kind is Kind.SKIP and (outcome.turnaround_s or 0) >= deadline_s
-        if not has_overrun and walk.overruns is None:
-            return walk
-        visit_share = outcome.visit.train_s / deadline_s if outcome.visit else 0.0
-        overruns = record_visit(walk.overruns, has_overrun, schedule.depth, visit_share)
-        return dataclasses.replace(walk, overruns=overruns)
 
     def _awaits_successor(self, visit: EarlyVisit) -> bool:
         """The record names the next holder, who should be the first to have a result."""

@@ -10,7 +10,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.pacing import get_pace
 from parallax_walk.engine.visits.region_mixing import plan_run_limits, plan_tour_run_length
 from parallax_walk.protocol.records import Entry, Record
-from parallax_walk.walk import overruns, slowdowns
+from parallax_walk.walk import slowdowns
 from parallax_walk.walk.bounds import get_max_start_age
 from parallax_walk.walk.penalties import find_exclusions
 from parallax_walk.walk.policies import get_distance, iterate_holders, repair_walk
@@ -67,7 +67,7 @@ class Schedule:
 
     @cached_property
     def depth(self) -> int:
-        """The manifest's depth, or less at first, for few members, or after overshoots or overruns.
+        """The manifest's depth, or less at first, for few members or after an overshoot.
 
         Pacing can make it 0.
         """
@@ -75,8 +75,7 @@ class Schedule:
         depth = training.get_lookahead_depth(record.update_count, record.depth_level)
         member_count = len(self._context.topology.static_view.members)
         ramp_depth = MAX_INITIAL_DEPTH + record.update_count
-        depth = overruns.limit_depth(self.walk.overruns, min(depth, member_count - 1, ramp_depth))
-        return self.pace.limit_depth(depth)
+        return self.pace.limit_depth(min(depth, member_count - 1, ramp_depth))
 
     @property
     def max_start_age(self) -> int:

@@ -212,8 +212,6 @@ class Turn:
         if outcome.turnaround_s is None:
             return walk
         turnaround_ms = math.ceil(1000 * outcome.turnaround_s)
-        if outcome.kind is not Kind.PASS:
-            walk = self._early_turn.record_overrun(walk, outcome)
         if outcome.kind is Kind.UPDATE:
             return record_turnaround(walk, site, turnaround_ms, parent.update_count)
         if outcome.kind is Kind.PASS:
