@@ -5,6 +5,7 @@ import pytest
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.messages import TreeRequest
 from tests.engine.test_diff_log import Traffic
+from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -40,3 +41,19 @@ def test_updates_are_saved_although_a_regeneration_precedes_their_round():
     updates = [x for x in checker.chosen[first_slot:] if x.visit and x.next_holder.site != site]
     assert updates[0].epoch == epoch and updates[0].hash not in checker.saved
     assert simulation.loop.run_until(lambda: all(x.hash in checker.saved for x in updates), 20)
+
+
+@expect_failure("a receiver that is cut off until a regeneration never learns of its token")
+def test_receiver_that_missed_its_token_saves_the_update_after_it_returns():
+    simulation = ScriptedSimulation(7, walk=WalkSettings())
+    checker = simulation.checker
+    simulation.loop.run_for(2)
+    site, first_slot = simulation.get_route()[1], len(checker.chosen)
+    simulation.set_isolated([site], True)
+    simulation.loop.run_for(8)
+    simulation.set_isolated([site], False)
+    record = checker.chosen[first_slot]
+    assert record.visit and record.next_holder.site == site
+    simulation.wait_for_saves(25)
+    assert record.hash in checker.history.witnessed_hashes
+    check_known_bug(record.hash in checker.saved, f"slot {record.slot}")
