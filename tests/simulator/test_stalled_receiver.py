@@ -30,11 +30,10 @@ def test_updates_are_saved_although_a_regeneration_precedes_their_round():
     checker, traffic = simulation.checker, Traffic(simulation)
     simulation.loop.run_for(1)
     traffic.is_lost = lambda site, neighbor, message: isinstance(message, TreeRequest)
-    first_slot, site = len(checker.chosen), simulation.get_route()[6]
+    first_slot = len(checker.chosen)
     assert simulation.loop.run_until(lambda: len(checker.chosen) > first_slot + 2, 5)
     epoch = checker.chosen[-1].epoch
-    simulation.hosts[site].engine._holder.poll = lambda: None
-    simulation.loop.run_for(1)
+    site = max(checker.proposed.values(), key=lambda record: record.slot).next_holder.site
     simulation.stop_sites([site])
     assert simulation.loop.run_until(lambda: checker.chosen[-1].epoch > epoch, 10)
     traffic.is_lost = lambda site, neighbor, message: False
