@@ -2,7 +2,8 @@
 
 Usage: python -m benchmarks.handoff.summarize_hosts OUTPUT SCENARIO --from-s 60 [--to-s 300]
 
-A window leaves out the start of the walk, or its faults. Usage is sampled every few seconds.
+A window leaves out the start of the walk, or its faults. With `--steps FIRST LAST` it lies between
+the saves of those steps, or ends with the run. Usage is sampled every few seconds.
 """
 
 import argparse
@@ -19,6 +20,7 @@ from benchmarks.handoff.summarize_bench import (
     read_lines,
     summarize_reads,
     summarize_report,
+    summarize_saves,
 )
 from benchmarks.handoff.token_times import collect_samples
 from parallax_walk.testbed.scenario import load_scenario
@@ -63,13 +65,21 @@ def summarize_versions(events):
         )
 
 
-def summarize_window(output_directory, scenario_file, from_s, to_s):
+def find_save_time(saves, step):
+    return min((event["t"] for event in saves if event["step"] >= step), default=None)
+
+
+def summarize_window(output_directory, scenario_file, from_s, to_s, steps):
     report = json.loads((output_directory / "report.json").read_text())
-    scenario = load_scenario(scenario_file, to_s or report["duration_s"])
-    to_s, visit_s = scenario.duration_s, {s.id: scenario.get_visit_s(s) for s in scenario.sites}
     all_events, events = read_lines(output_directory / "events.jsonl"), defaultdict(list)
     for event in all_events:
         events[event["event"]].append(event)
+    if steps:
+        from_s, to_s = (find_save_time(events["saved"], step) for step in steps)
+    if from_s is None:
+        raise SystemExit(f"the run ended before step {steps[0]}")
+    scenario = load_scenario(scenario_file, to_s or report["duration_s"])
+    to_s, visit_s = scenario.duration_s, {s.id: scenario.get_visit_s(s) for s in scenario.sites}
     yield f"{scenario.name}, {report['host_count']} hosts, from {from_s:.0f} to {to_s:.0f} s"
     yield format_items(measure_window(events, visit_s, from_s, to_s), count=99)
     starts = range(0, int(report["duration_s"]) - INTERVAL_S + 1, INTERVAL_S)
@@ -90,6 +100,8 @@ def summarize_window(output_directory, scenario_file, from_s, to_s):
     yield "warnings: " + format_items(dict(warnings.most_common()))
     yield f"whole run of {report['duration_s']:.0f} s, {report['saved_updates']} saved updates:"
     yield from summarize_report(report)
+    ledger = read_lines(output_directory / "ledger.jsonl")
+    yield from summarize_saves(all_events, history, ledger, report["duration_s"])
     yield "stalls, s: " + " ".join(map(format_number, report["stalls_s"]))
 
 
@@ -99,6 +111,7 @@ def main():
     parser.add_argument("scenario_file", type=Path)
     parser.add_argument("--from-s", type=float, default=60.0)
     parser.add_argument("--to-s", type=float)
+    parser.add_argument("--steps", type=int, nargs=2, metavar=("FIRST", "LAST"))
     print(*filter(None, summarize_window(**vars(parser.parse_args()))), sep="\n")
 
 
