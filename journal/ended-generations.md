@@ -23,7 +23,7 @@ Likewise, sites that are falsely stated to be stopped get no message, and are a 
 ## Exposing the image
 
 Each neighbor's status already states how far its stored ledger reaches. A site remembers the highest witnessed position of each neighbor, and sends it back as `RowsSeen`, first on a new link.
-A process that started with less counts its disk as restored, and so in no quorum. The recipient decides, so an outdated message does no harm.
+A later process that started with less counts its disk as restored, and so in no quorum. The message names the process that reported the position, [which ignores it](bugs/restart-taken-for-a-restore.md).
 
 - The first attempt sent it only when the returning site's status showed less. The witness request won that race, by 5 ms in the simulator.
 - It also asked whether the others had a quorum without that site. Outdated advertisements made the whole majority look reachable for a moment.

@@ -124,7 +124,7 @@ class FuzzedNetwork:
         engine.context.network.send(peer, ProvisionalGuarantee(Guarantee(True, 8.0, 1e-7)))
         engine.context.network.send(peer, TableRequest(0, 0, [0], None, frozenset()))
         engine.context.network.send(peer, messages.FleetRequest(1))
-        engine.context.network.send(peer, RowsSeen(0, 1))
+        engine.context.network.send(peer, RowsSeen(0, 1, 1))
         other = simulation.hosts[peer].engine
         RemovalTimeKeeper(other.context, other.replica, other.neighbors)
         engine.context.network.send(peer, RemovalTimes(2, 1))

@@ -94,3 +94,23 @@ def test_image_from_the_partition_does_not_revive_the_generation_that_a_recovery
     simulation, site, minority, backups = recover_without_minority(17)
     simulation.restore_sites([site], backups, "block_and_reboot")
     assert count_revived_saves(simulation, site, minority) == 0
+
+
+def test_rows_that_a_restarted_site_has_fetched_do_not_count_as_lost():
+    simulation = ScriptedSimulation(9)
+    acceptors = simulation.list_acceptors()
+    site, other = simulation.list_others(acceptors)
+    simulation.stop_sites([site])
+    simulation.wait_for_saves(10)
+    simulation.stop_sites([other, *acceptors[3:]])
+    simulation.loop.run_for(15)
+    simulation.start_site(site)
+    simulation.loop.run_for(15)
+    state = simulation.hosts[site].engine.replica.state
+    assert state.start_position < state.witnessed.position and not state.has_rejoined
+    for is_isolated in (True, False):
+        simulation.set_isolated([site], is_isolated)
+        simulation.loop.run_for(15)
+    assert not simulation.event_counts["restore_detected"]
+    simulation.start_site(acceptors[3])
+    simulation.expect_resumption()

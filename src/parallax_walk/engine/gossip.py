@@ -59,6 +59,7 @@ class Gossip:
             self._context.topology.digest,
             self._context.get_time(),
             witnessed=None if replica.state.witnessed == replica.anchor else replica.witnessed,
+            boot_id=self._context.holder.boot_id,
         )
         for neighbor in neighbors:
             self._context.congestion.record_sent_status(neighbor, status.sent_at)

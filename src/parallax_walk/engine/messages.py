@@ -37,6 +37,8 @@ class NeighborStatus(Message, frozen=True, tag=2):
     # The newest witnessed record, unless it is `committed`.
     witnessed: Chain | None = None
     has_sent_bulk: bool = False
+    # That of the sender's process. Release 0.6.0 sends none.
+    boot_id: int = 0
 
 
 class ManifestUpdate(Message, frozen=True, tag=3):

@@ -125,10 +125,11 @@ def create_witness_result(election_id: int, rank: Rank) -> Witnessed:
 
 
 class RowsSeen(Message, frozen=True, tag=67):
-    """The recipient once reported that its disk had the witnessed ledger up to this record."""
+    """The recipient's process `boot_id` reported that its disk had the witnessed ledger to here."""
 
     generation: int
     slot: int
+    boot_id: int
 
 
 class ConfirmationRequest(Message, frozen=True, tag=63):

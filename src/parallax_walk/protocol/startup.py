@@ -86,6 +86,8 @@ def receive_rows_seen(ready: Ready, message: RowsSeen) -> None:
     No generation abandons a witnessed row, and rows are stored together with their anchor.
     """
     state, (generation, slot) = ready.state, ready.state.start_position
+    if message.boot_id == state.holder.boot_id:
+        return
     has_gone_back = generation <= message.generation and slot < message.slot
     if has_gone_back and not (state.has_rejoined or state.identity.has_lost_state):
         identity = Identity(state.identity.voter_id, has_lost_state=True, is_restored=True)
