@@ -8,6 +8,9 @@
 
 **Cost.** Such a site does not relay or answer until its share is back. In a container or on ZFS that applies to every restart. It could not train without the share before either.
 
+**A gap in that fix,** found by an independent test on a real node: a restart without the share wrote a new copy into the bare mount point, and later reboots read that one.
+Only a first use or a restore now creates a copy. So a share that has really lost the file costs a restore at the next reboot.
+
 **What stays.** An image that is under about a second older than the node's last write.
 
 **Test.** `tests/node/test_missing_share.py`.

@@ -6,7 +6,11 @@ from contextlib import closing
 import pytest
 
 from parallax_walk.errors import StorageError
-from parallax_walk.node.last_run_copies import check_last_run_copies, list_last_run_paths
+from parallax_walk.node.last_run_copies import (
+    check_last_run_copies,
+    list_last_run_paths,
+    update_last_run_copies,
+)
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.storage.marker_files import MARKER_NAME
 from parallax_walk.storage.state_directory import StateDirectory
@@ -66,4 +70,21 @@ def test_lost_share_is_needed_neither_without_a_reboot_nor_for_a_restore(machine
 def test_share_can_be_added_at_a_reboot(machine, tmp_path):
     start_node(machine, has_copy=False)
     shutil.rmtree(tmp_path / "run")
+    assert start_node(machine) is Continuity.REBOOTED
+
+
+def test_restart_without_the_share_leaves_no_copy_in_the_mount_point(machine, tmp_path):
+    share = tmp_path / "share"
+    start_node(machine)
+    share.rename(tmp_path / "unmounted")
+    share.mkdir()
+    for _ in range(2):
+        assert start_node(machine) is Continuity.CONTINUOUS
+        with update_last_run_copies(create_config(machine), b"genesis"):
+            pass
+    assert not list(share.iterdir())
+    shutil.rmtree(tmp_path / "run")
+    with pytest.raises(StorageError, match="mount the disk"):
+        start_node(machine)
+    (tmp_path / "unmounted").rename(share)
     assert start_node(machine) is Continuity.REBOOTED

@@ -36,7 +36,9 @@ def list_last_run_paths(config: NodeConfig, genesis_hash: bytes) -> list[Path]:
 
 def check_last_run_copies(config: NodeConfig, genesis_hash: bytes, store: StateDirectory) -> None:
     """Raise StorageError if only an unavailable copy could tell this reboot from a disk image."""
-    for path in filter(store.lacks_last_run, _get_paths(config, genesis_hash)[1]):
+    _, copy_paths = _get_paths(config, genesis_hash)
+    store.skip_unavailable_last_runs(copy_paths)
+    for path in filter(store.lacks_last_run, copy_paths):
         raise StorageError(
             f"cannot read {path}, which shows whether this reboot was a restore from a disk "
             "image; mount the disk in notes.privacy_budget_copies. If that file is lost, delete "
@@ -58,7 +60,7 @@ def update_last_run_copies(config: NodeConfig, genesis_hash: bytes) -> Iterator[
             with suppress(OSError, msgspec.DecodeError):
                 run = read_last_run(path)
                 run = run._replace(write_count=int.from_bytes(count_path.read_bytes()[:8]))
-                if run != copied_run and copy_path.parent.is_dir():
+                if run != copied_run and copy_path.is_file():
                     _store_copy(copy_path, msgspec.json.encode(run))
                     copied_run = run
 

@@ -119,6 +119,9 @@ class ContinuityMarkers:
         """Return whether `check_continuity` could not read a file that may show a later run."""
         return self._run_number > 0 and self._last_run_files.is_unavailable(path)
 
+    def skip_unavailable_last_runs(self, paths: Sequence[Path]) -> None:
+        self._last_run_files.skip_unavailable_files(paths)
+
     def create_initial_marker(self, write_count: int) -> bytes:
         """Return the value that tells a database on which no node has run from its copies."""
         fingerprint = self._files.create_files(write_count)

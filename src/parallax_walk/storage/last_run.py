@@ -59,6 +59,7 @@ class LastRunFiles:
         self.paths = [path.absolute() for path in paths]
         self._runs: dict[Path, LastRun] = {}
         self._previous_paths: set[Path] = set()
+        self._skipped_paths: set[Path] = set()
         for path in self.paths:
             with suppress(FileNotFoundError, NotADirectoryError):
                 self._load_run(path)
@@ -74,6 +75,10 @@ class LastRunFiles:
     def is_unavailable(self, path: Path) -> bool:
         """Return whether `path` was not read, unless it is a new file in a usable directory."""
         return path not in self._runs and (path in self._previous_paths or path not in self.paths)
+
+    def skip_unavailable_files(self, paths: Iterable[Path]) -> None:
+        """Do not create those `paths` again, because their directory may be a bare mount point."""
+        self._skipped_paths = set(filter(self.is_unavailable, paths))
 
     def has_later_run(self, run_number: int, run_id: bytes, write_count: int) -> bool:
         """Return whether a file shows a later run, or a later write of the same run."""
@@ -95,6 +100,8 @@ class LastRunFiles:
         """
         data, is_recorded = msgspec.json.encode((run_number, run_id)), True
         for path in self.paths:
+            if is_original and path in self._skipped_paths:
+                continue
             try:
                 write_file(path, data, mode=0o600)
             except OSError as error:

@@ -147,6 +147,10 @@ class StateDirectory:
         """Return whether the unread last-run file at `path` could show this reboot as a restore."""
         return self.continuity is Continuity.REBOOTED and self._markers.lacks_last_run(path)
 
+    def skip_unavailable_last_runs(self, paths: Sequence[Path]) -> None:
+        """Keep this run from creating those `paths` of the last run that it could not read."""
+        self._markers.skip_unavailable_last_runs(paths)
+
     def mark_original(self) -> None:
         """Declare these files the originals of a directory on which no node has run."""
         with self._translate_errors():
