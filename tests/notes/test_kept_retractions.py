@@ -114,3 +114,15 @@ def test_keep_after_a_misdated_retraction_takes_no_retracted_text(directory):
     log = [build_row("wrong", 6), build_retraction(6), build_row("corrected", "")]
     prepare_rows(directory, *log, options=KEEP)
     assert "wrong" not in read_all_notes(directory)
+
+
+@pytest.mark.xfail(strict=True, reason="the replaced row of a kept note counts as new again")
+def test_repeated_export_does_not_undo_use_new_after_keep(directory):
+    store_rows(directory, first := build_row("first", 1), retraction := build_retraction(""))
+    log = [first, retraction, build_row("second", 5)]
+    store_rows(directory, *log, options=KEEP)
+    log.append(build_row("third", ""))
+    store_rows(directory, *log, options=["--conflicts=use-new"])
+    assert read_all_notes(directory) == ["third"]
+    prepare_rows(directory, *log)
+    assert "second" not in read_all_notes(directory)
