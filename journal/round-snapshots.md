@@ -67,7 +67,7 @@ A window with 84 MB has only 20 to 30 saves. The default's rate was 17% below th
 
 - **600 nodes** on 24 machines, default design, one traced run of `5068f39e`: snapshots took 0.34 of 8.7 MB an update, and a save took 1.5 s at the median and 2.8 s at p99. No run with `diffs` was made beside it.
 - **The loss of the log,** 26 nodes, 20 times in two runs. Ten times the author and the receiver of an update at least six saves old were wiped too, unless they kept the log. Five times the site with the newest snapshot had been wiped
-  1 to 8 s earlier, and five times its files had been overwritten in place. No save was lost, nothing needed a rebuild, and saves resumed within 14 s.
+  and had returned, and five times its files had been overwritten in place 1 to 8 s earlier. No save was lost, nothing needed a rebuild, and saves resumed within 14 s.
   An earlier run ended after six such tries, because a wiped site did not report the saved step within 120 s. Its logs were not kept, the machine was overloaded, and it did not recur.
 - **Beside 0.6.0,** 24 nodes, upgraded one at a time with one return, and again with twelve of each release under a new coordinator. Snapshots went only to new sites, and both runs survived the loss of the log.
 
