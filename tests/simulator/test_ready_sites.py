@@ -1,14 +1,20 @@
 """Under lookahead, sites with a finished visit take their turns before the others of the round."""
 
+import math
 from collections import Counter
+from dataclasses import replace
 from statistics import fmean
 
 import pytest
 
 from parallax_walk.engine.routing import link_state
-from parallax_walk.engine.visits.messages import ReadyNotice
+from parallax_walk.engine.visits.messages import ReadyNotice, ReadySites
+from parallax_walk.engine.visits.pass_time import get_pass_time
+from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.overlay.topology import AdvertisementExtensions
-from parallax_walk.protocol.records import Kind
+from parallax_walk.protocol.records import Entry, Kind
+from parallax_walk.walk.ready_sites import promote_site
+from parallax_walk.walk.state import encode_walk_state
 from tests.simulator.test_passes import collect_records, create_simulation, get_age, list_authors
 
 MEAN_VISIT_S = 4.0
@@ -73,3 +79,54 @@ def test_turns_follow_the_tour_while_a_site_lacks_the_notices(monkeypatch, has_o
     authors = [record.author for record in records if record.kind in (Kind.UPDATE, Kind.PASS)]
     assert len(authors) > 24
     assert (authors[12:] == authors[:-12]) == has_old_site
+
+
+def create_schedule(change_walk):
+    """Return the schedule early in a round of 24 like sites, with its walk state changed."""
+    simulation = create_simulation(24, 8, link_offsets=(1, 5))
+    engine = simulation.hosts[simulation.list_acceptors()[0]].engine
+    entry = engine.replica.latest.chain.entries[-1]
+    walk = Schedule(engine.context, entry).walk
+    order = engine.context.tour_orders.get_order(walk.tours[0])
+    route = tuple(sorted(order.indexes, key=order.indexes.get)[:16])
+    walk = replace(
+        walk, route=route, route_rounds=(1,) * 16, planned=sum(1 << site for site in route)
+    )
+    walk_state = encode_walk_state(change_walk(replace(walk, tours=walk.tours[:1])))
+    return Schedule(engine.context, Entry(entry.record, walk_state)), route
+
+
+@pytest.mark.parametrize(("ready_indexes", "expected_index"), [((1, 6), 6), ((1, 7), 1), ((7,), 7)])
+def test_holder_prefers_its_successor_on_the_tour(ready_indexes, expected_index):
+    def change_walk(walk):
+        mask = sum(1 << walk.route[index] for index in ready_indexes)
+        return replace(promote_site(walk, walk.route[5]), ready_sites=mask)
+
+    schedule, route = create_schedule(change_walk)
+    child = schedule.plan_walk(schedule.walk, schedule.view, ends_turn=True)
+    assert child.route[0] == route[expected_index]
+
+
+def test_slow_holder_passes_only_for_waiting_results():
+    schedule, route = create_schedule(lambda walk: replace(walk, slowdown_levels=bytes([8] * 24)))
+
+    def get_wait_s(unblocking_at):
+        return get_pass_time(schedule, route[0], 0.0, 0.0, True, 0, False, unblocking_at)
+
+    assert get_wait_s(math.inf) >= schedule.turnaround_s > 0
+    assert get_wait_s(0.01) == 0.01
+
+
+def test_predecessors_hear_of_a_result_before_its_receipts():
+    simulation, is_staged = create_simulation(24, 8, link_offsets=(1, 5)), []
+    simulation.wait_for_saves(30)
+
+    def record_notice(origin, message):
+        visit = simulation.hosts[origin].engine._lookahead._visit
+        if visit is not None and origin not in simulation.list_acceptors():
+            is_staged.append(visit.ready_at < math.inf)
+
+    for host in simulation.hosts.values():
+        host.engine.context.network.subscribe(ReadySites, record_notice)
+    simulation.wait_for_saves(24)
+    assert is_staged.count(False) >= 5
