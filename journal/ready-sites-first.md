@@ -40,7 +40,26 @@ Wrong guesses, in the order found:
 | Every site without a result is deferred | One whose notes kept being removed took a visit's place in the depth for good: 13% fewer updates at depth 5 | It asks for its turn, and passes |
 | The order changes at any depth | Among 6 sites at depth 3, a site that was last in one round was the tour's next in the following one, with a visit just begun. About one turn in eight was a pass | Below depth 8, only if a round is four turnarounds long |
 | A notice takes no time that matters | It took about 0.2 s, and a fast token skipped sites that were ready. [Below](#short-visits) | It is sent earlier, and also to the tour's predecessors |
+| A holder that is known to be slow passes at once | With early notices, it passed while its receipts were on the way: 111 of 3,764 slots were passes on 600 real nodes. The token then reached other sites without a result, which passed too | It awaits its receipts, and passes early only for a waiting result. On 48 real nodes, 22 and 37 passes became 2 to 10 |
+| Notices are harmless where the order is fixed | With 10 ms added to every callback of 12 sites, an acceptor was replaced in 2 of 8 seeds instead of none | Only the next site writes there, to a late holder |
 | The first holder of a walk waits for a successor too | The other first visits still awaited their reservations, and the start took a second longer | It does not |
+
+## Results
+
+All but the first quarter of each run. `benchmarks.handoff.simulate_churn` and `summarize_computing` print these figures.
+
+| Sites computing, at a mean age of | Fixed order | Ready sites first |
+|---|---|---|
+| Simulated: 150 sites at depth 64, with those visits and a quarter of the faults. One run at `ad4a6429`, with the notices off and on | 45.0 at 69.4 | 62.9 at 66.0 |
+| Simulated: all 600 sites at depth 256, from 90 to 150 s, with the first version | not run | 241 at 261 |
+| Real: 48 nodes at depth 20 on four busy cores, with visits of 5 to 14 s and a fault every 12 s. Release 0.6.0 and `ad4a6429`, alternately | 14.8, 14.8, 13.4 at 20.4, 22.2, 20.7 | 18.5, 19.0, 19.1 at 21.0, 21.7, 21.0 |
+| Simulated: 200 sites with 84 MB at depth 16, in their first round, with the first version | not run | 14.5 at 15.7 |
+
+The real runs had no violation, and also contain the other changes since that release. In the first row, the slowest sites had 0.92 of the fastest ones' updates instead of 0.88.
+A run of 14 real nodes, of which 0, 1, 9 and again 0 ran release 0.6.0, had no violation and no rejected message.
+
+**The costs.** A handoff crosses 3.3 links instead of 1.5 with long visits, where the token has time for that. An update takes about four more small messages, and the token up to two more bits a site.
+Sites of one cohort and speed now tend to follow each other. They train on the same weights, but the effect on learning was not measured.
 
 ## Short visits
 
@@ -52,7 +71,10 @@ Simulated with CPU costs on 240 sites at depth 100, from 9 to 36 s, seed 1:
 | Fixed order | 59.7 | 1.1 | 0.3 | 35 | 0.50 |
 | Ready sites first, with a notice after the quorum's receipts | 56.3 | 1.9 | 0.1 | 5 | 0.71 |
 | A notice once the first relays have the diff | 61.1 | 1.8 | 0.1 | 7 | 0.74 |
-@ROW@
+| A notice when the diff is sent, also to two predecessors | 60.5 | 1.5 | 0.1 | 22 | 0.56 |
+
+Saves arrive in rounds, which makes these rates uncertain by about 2. With seed 2, the first and last rows had 60.7 and 62.9. So the simulator shows a gain of 0 to 4%, since its tails are light.
+The last row's passes led to the fix of the sites that passed before their receipts, after which it was not run again.
 
 A model of the main scenario's tour and links, at depth 120, compared the choices of a successor. Its starts and visits have random delays with light, medium and heavy tails. Cells are updates a second, and its hop along the tour allows 72:
 
@@ -62,7 +84,17 @@ A model of the main scenario's tour and links, at depth 120, compared the choice
 | The first ready site; notices take 0.2 s | 62.8 | 58.8 | 55.7 |
 | The same; the tour's predecessor knows at once | 65.9 | 61.5 | 57.3 |
 | The same; every notice arrives at once | 69.0 | 63.5 | 59.6 |
-| The tour's successor while fewer than 8 ready sites lie behind; predecessors know | 66.6 | 62.8 | 59.2 |
+| **The tour's successor** while fewer than 8 ready sites lie behind; predecessors know | 66.6 | 62.8 | 59.2 |
 | The nearest ready site, with a bonus for waiting; predecessors know | 66.2 | 62.2 | 59.6 |
 
-The cleverer choices gain 1 to 4%, and an acceptor could no longer predict the holders. They were not built.
+Fitted to a run on real nodes at depth 96, the model gave 42.2 for the first ready site, 43.5 for the tour's successor with any limit from 12 up, and 44.4 for the nearest site.
+The successor was built, without a limit. With the nearest site, an acceptor could no longer predict the holders. Waiting for the successor instead of a detour lost 1 to 6%, and cohorts of 16 instead of 32 gained 0 to 5%.
+
+## What stands in the way
+
+- **With short visits, the token's path.** On 600 real nodes at depth 100, before the last two changes, holders without a result took 0.4 ms of a slot, against 7.8 on other machines before. But a handoff crossed 1.6 links and took 22.3 ms,
+  on machines with much steal, so the walk made 44 updates a second. A result took 1.6 s from its ancestor, with which that depth allows 63. Every detour buys depth with the token's time, and 75 a second need both a shorter turnaround and a hop of 13 ms.
+- **The end of a round** is still a barrier. Its last sites pass if results of the next round wait, and lose an update. These are the same sites until the tour is redrawn. Their share over many rounds was not measured.
+- **A site's fourth turn** keeps the token until the site has a result, to protect its quarter of the updates. A hung site looks the same, and held it for up to eight visits among ten simulated sites.
+  That needs a round shorter than about three turnarounds, and is an expected failure.
+- **The mean age** is still up to a twentieth above the depth. Sites that need about a round count for less than they take.
