@@ -195,7 +195,7 @@ class Checker:
         """A site may keep what a recovery dropped only after its removal, or after a rollback."""
         record, simulation = host.engine.replica.state.witnessed, self._simulation
         has_cause = simulation.manifest.sites[host.site].removed or any(
-            machine.damages for machine in simulation.machines
+            damage.is_restore for machine in simulation.machines for damage in machine.damages
         )
         if self.history.newest.has_retained(record) or not has_cause:
             raise ViolationError(

@@ -21,8 +21,11 @@ def list_retained_saves(simulation: Simulation) -> list[Record]:
     return list(filter(checker.history.newest.has_retained, checker.saved.values()))
 
 
-def wait_for_backups(simulation: Simulation) -> None:
-    """With every site running, the disks outside the log must soon yield the newest save."""
+def wait_for_backups(simulation: Simulation, elapsed_s: float = 0.0) -> None:
+    """With every site running, the disks outside the log must soon yield the newest save.
+
+    `elapsed_s` of the repair time have passed already.
+    """
 
     def has_backups() -> bool:
         newest = max(list_retained_saves(simulation), key=lambda item: item.slot, default=None)
@@ -30,7 +33,7 @@ def wait_for_backups(simulation: Simulation) -> None:
             return True
         return simulation.checker.copies.can_rebuild_without_log(newest)
 
-    if not simulation.loop.run_until(has_backups, copies.REPAIR_TIME_S):
+    if not simulation.loop.run_until(has_backups, copies.REPAIR_TIME_S - elapsed_s):
         raise ViolationError(
             f"P2: the newest save has no backup outside the log after {copies.REPAIR_TIME_S:.0f} s"
         )
@@ -46,9 +49,10 @@ def lose_log_disks(simulation: Simulation, injector: FaultInjector) -> Iterator[
         return
     blobs = (blob for machine in simulation.machines for blob in machine.disk.blobs.values())
     # A flipped bit in a backup is a lost disk, which the sites must notice by themselves.
+    elapsed_s = 0.0
     if any(isinstance(blob, CorruptedBlob) for blob in blobs):
-        loop.run_for(copies.REPAIR_TIME_S)
-    wait_for_backups(simulation)
+        loop.run_for(elapsed_s := copies.REPAIR_TIME_S)
+    wait_for_backups(simulation, elapsed_s)
     saved = [item for item in list_retained_saves(simulation) if get_diff_hash(item)]
     sites = sorted(members & copies.list_log_sites(checker.history.witnessed))
     restarted = random.sample(sorted(members - set(sites)), random.randint(0, MAX_RESTART_COUNT))
