@@ -12,4 +12,4 @@ an uncommitted diff, and nothing was committed for as long as a holder would wai
 
 **Cost.** Behind a mere relay, such a fault still stops saves for about 16 s, twice: the discarded result is proposed once more. Before, the site only passed.
 
-**Tests.** That test, and `test_walk_resumes_if_a_diff_that_was_appended_in_transit_reaches_no_acceptor` in `tests/engine/test_diffs_in_transit.py`.
+**Tests.** That test, and `test_walk_resumes_if_a_diff_that_was_appended_in_transit_reaches_no_acceptor` in `tests/engine/test_diffs_in_transit.py`. An expected failure there shows the remaining gap between saves.

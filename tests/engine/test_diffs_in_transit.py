@@ -1,6 +1,6 @@
 """A holder appends a diff that has left its uplink, unless that could delay the commits."""
 
-from itertools import combinations
+from itertools import combinations, pairwise
 
 import pytest
 
@@ -19,6 +19,7 @@ from tests.engine.test_diff_log import (
     use_rules_of_large_consortia,  # noqa: F401
 )
 from tests.engine.test_failing_candidate import drop_sent_weights
+from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 SITE_COUNT, DEPTH = 12, 3
@@ -176,8 +177,8 @@ def test_diffs_that_are_queued_on_a_backup_link_are_not_fetched_again(monkeypatc
     assert len(staged_hashes) > 10 and copy_count < 2 * len(staged_hashes)
 
 
-def test_walk_resumes_if_a_diff_that_was_appended_in_transit_reaches_no_acceptor():
-    """The author's neighbors only relay its chunks, which every recipient then discards."""
+def create_undeliverable_simulation():
+    """One author's neighbors only relay its chunks, which every recipient then discards."""
     simulation = create_simulation(20, DEPTH, link_offsets=(1, 2), link_mbit_s=LINK_MBIT_S)
     keepers = set(list_keepers(simulation))
     endpoints = simulation.links.endpoints
@@ -185,5 +186,22 @@ def test_walk_resumes_if_a_diff_that_was_appended_in_transit_reaches_no_acceptor
     drop_sent_weights(simulation, site)
     # The sites that wait for checkpoints pass until the election.
     simulation.checker.eligibility.slowness.has_hidden_fault = True
+    return simulation
+
+
+def test_walk_resumes_if_a_diff_that_was_appended_in_transit_reaches_no_acceptor():
+    simulation = create_undeliverable_simulation()
     simulation.wait_for_saves(4 * 20, timeout_s=70)
     assert 1 <= simulation.event_counts["regenerated"] <= 2
+
+
+@expect_failure("an undeliverable diff that was appended in transit stops saves for about 16 s")
+def test_diff_that_reaches_no_acceptor_stops_saves_for_at_most_five_seconds():
+    simulation = create_undeliverable_simulation()
+    save_times = [simulation.loop.now]
+    simulation.listeners.append(
+        lambda now, _, event, __: event == "saved" and save_times.append(now)
+    )
+    simulation.wait_for_saves(2 * 20, timeout_s=70)
+    max_gap_s = max(later - earlier for earlier, later in pairwise(save_times))
+    check_known_bug(max_gap_s <= 5, f"no save for {max_gap_s:.1f} s")
