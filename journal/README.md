@@ -21,6 +21,11 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Witness rounds, and replacing a committee with 60% of the members](witness-rounds.md)
 - [Backups of diffs outside the log](diff-backups.md)
 - [A save rests on fresh evidence](backup-evidence.md)
+- [A snapshot for each round](round-snapshots.md)
+- [Keepers that reply late](late-keepers.md)
+- [Keeping an ended generation from going on unnoticed](ended-generations.md)
+- [Why acceptors change without a fault, and what a change costs](acceptor-changes.md)
+- [From a reboot of all sites to the first save](reboot-of-all-sites.md)
 
 ## The walk and its speed
 
@@ -49,6 +54,15 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Small depths with short visits](small-depths.md)
 - [Rounded checkpoints](rounded-checkpoints.md)
 - [Core-seconds per update: trainers, idle nodes and proxies](trainer-and-node-cost.md)
+- [Ready sites first](ready-sites-first.md)
+- [Appending a diff in transit](diff-quorum.md)
+- [The token's serial path](token-serial-path.md)
+- [A running sum at the acceptors](running-sum.md)
+- [Sending most of a checkpoint before it is due](checkpoint-prefetch.md)
+- [The cost of a change of the topology](topology-changes.md)
+- [Saves behind a slow link](saves-behind-a-slow-link.md)
+- [Ending an overload](ending-an-overload.md)
+- [A depth that falls while visits overrun: built, and removed](depth-under-overruns.md)
 
 ## Weights and links
 
@@ -105,6 +119,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Source contracts and stateless readers](source-contracts.md)
 - [One merge rule, and patients from explicit links](merge-rule.md)
 - [Doubtful versions ask, and withhold their note](doubtful-versions.md)
+- [The neighbors remember that a removal ran](removals-after-a-rollback.md)
 
 ## Versions and the API
 
@@ -141,12 +156,14 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 
 - [Making the model check reach five of seven](model-check.md)
 - [The deterministic simulator](simulator.md)
+- [CPU time in the simulator](simulated-cpu-time.md)
 - [Random schedules on the engine of 0.6.0](sweeps-of-the-log.md)
 - [Mutation testing of consensus](mutation-testing.md)
 - [Independent promise check](promise-check.md)
 - [Long runs](endurance.md)
 - [Memory and CPU of a node](node-footprint.md)
 - [Testing on separate machines](separate-machines.md)
+- [Runs at full size after release 0.6.0](full-size-runs.md)
 - [Checking the witness rule](checking-the-witness-rule.md)
 - [Witness rounds on 600 real nodes](witness-rounds-at-scale.md)
 - [The data plane on 600 real nodes](data-plane-at-scale.md)
