@@ -50,12 +50,14 @@ All but the first quarter of each run. `benchmarks.handoff.simulate_churn` and `
 
 | Sites computing, at a mean age of | Fixed order | Ready sites first |
 |---|---|---|
+| **Real: all 600 nodes** on 32 cores, from 60 to 240 s. Release 0.6.0 and `4d47fc66`, alternately | 125.8, 138.6, 119.7 at 245, 259, 245 | **230.6, 228.2, 226.0** at 262, 262, 263 |
 | Simulated: 150 sites at depth 64, with those visits and a quarter of the faults. One run at `ad4a6429`, with the notices off and on | 45.0 at 69.4 | 62.9 at 66.0 |
 | Simulated: all 600 sites at depth 256, from 90 to 150 s, with the first version | not run | 241 at 261 |
 | Real: 48 nodes at depth 20 on four busy cores, with visits of 5 to 14 s and a fault every 12 s. Release 0.6.0 and `ad4a6429`, alternately | 14.8, 14.8, 13.4 at 20.4, 22.2, 20.7 | 18.5, 19.0, 19.1 at 21.0, 21.7, 21.0 |
 | Simulated: 200 sites with 84 MB at depth 16, in their first round, with the first version | not run | 14.5 at 15.7 |
 
-The real runs had no violation, and also contain the other changes since that release. In the first row, the slowest sites had 0.92 of the fastest ones' updates instead of 0.88.
+The real runs had no violation, published versions, and also contain the other changes since that release. The 600 nodes lacked the fix of needless passes.
+Their mean age in the second half was 265 to 267, against 283 to 290 in release 0.6.0, which reaches the depth later. Among the 150 simulated sites, the slowest sites had 0.92 of the fastest ones' updates instead of 0.88.
 A run of 14 real nodes, of which 0, 1, 9 and again 0 ran release 0.6.0, had no violation and no rejected message.
 
 **The costs.** A handoff crosses 3.3 links instead of 1.5 with long visits, where the token has time for that. An update takes about four more small messages, and the token up to two more bits a site.
@@ -95,6 +97,9 @@ The successor was built, without a limit. With the nearest site, an acceptor cou
 - **With short visits, the token's path.** On 600 real nodes at depth 100, before the last two changes, holders without a result took 0.4 ms of a slot, against 7.8 on other machines before. But a handoff crossed 1.6 links and took 22.3 ms,
   on machines with much steal, so the walk made 44 updates a second. A result took 1.6 s from its ancestor, with which that depth allows 63. Every detour buys depth with the token's time, and 75 a second need both a shorter turnaround and a hop of 13 ms.
 - **The end of a round** is still a barrier. Its last sites pass if results of the next round wait, and lose an update. These are the same sites until the tour is redrawn. Their share over many rounds was not measured.
+- **A small consortium with a few much slower sites loses updates.** An independent test of real nodes found it, on 24 sites at depth 10, of which two are 4 times and one 7.5 times slower. Each round waits for the two, which need 1.8 rounds.
+  Simulated with two seeds, the fixed order made 107 and 105 updates in 20 s at an age of 12.9, and this design 79 and 85 at 11.8. Deferring only sites that need up to 1.5 rounds gave 107 and 98 at 12.9, and up to one round 104 and 95.
+  The slowest of the 600 sites are near 1.5, and were not measured with that limit, so it stays at 2. This is an expected failure.
 - **A site's fourth turn** keeps the token until the site has a result, to protect its quarter of the updates. A hung site looks the same, and held it for up to eight visits among ten simulated sites.
   That needs a round shorter than about three turnarounds, and is an expected failure.
-- **The mean age** is still up to a twentieth above the depth. Sites that need about a round count for less than they take.
+- **The mean age** is still up to a twentieth above the depth among 600 sites, and a fifth among those 24. Sites that need about a round count for less than they take.
