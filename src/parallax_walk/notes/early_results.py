@@ -33,7 +33,7 @@ def signal_nodes(directory: Path, list_path: Path, is_removal: bool, time_ms: in
     """Without a signal, `wait_for_early_results` still waits for the result."""
     for path in list_signal_paths(directory, list_path, is_removal):
         with contextlib.suppress(OSError):
-            write_file(path, b"%d" % time_ms, mode=0o600)
+            write_file(path, b"%d" % time_ms, mode=0o600, owner_path=directory)
 
 
 @contextlib.contextmanager

@@ -101,7 +101,7 @@ def complete_command(writer: StoreWriter, list_path: Path, is_removal: bool = Fa
     except StorageError as error:
         errors.append(f"{error}; repeat the command with --config naming the site's node.toml")
     try:
-        if is_removal:
+        if is_removal or removal_times.has_unsignaled_removal(writer, list_path):
             time_ms = removal_times.read_newest_time_ms(writer)
             signal_nodes(writer.directory, list_path, is_removal=True, time_ms=time_ms)
         has_erasure = writer.read_setting("deleted_count") != writer.read_setting("erased_count")

@@ -41,6 +41,15 @@ def read_signaled_time_ms(directory: Path, list_path: Path) -> int:
     return max((time_ms for path in paths for time_ms in _read_times_ms(path)), default=0)
 
 
+def has_unsignaled_removal(store: NotesDatabase, list_path: Path) -> bool:
+    """Return whether a removal was interrupted between its commit and its signal."""
+    if store.read_format_version() <= 2:
+        return False
+    signaled_ms = read_signaled_time_ms(store.directory, list_path)
+    rows = store.read_rows(_SELECT_TIMES, *_KINDS)
+    return any([kind == Kind.REMOVAL_COMMAND and time_ms > signaled_ms for kind, time_ms in rows])
+
+
 def store_reported_time(list_path: Path, time_ms: int) -> None:
     """Earlier times stay, so that a later removal does not hide a lost one."""
     if time_ms not in (times := _read_times_ms(path := get_reported_path(list_path))):
