@@ -1,12 +1,13 @@
 """Sending most of a checkpoint before it is due, on a simulated clock."""
 
+import math
 from functools import partial
 from statistics import fmean
 
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.engine.checkpoints import cohorts, start_weights
+from parallax_walk.engine.checkpoints import cohorts, start_weights, waiting
 from parallax_walk.engine.checkpoints.delivery import PREFETCH_PRIORITY, Delivery
 from parallax_walk.engine.checkpoints.messages import CheckpointRequest, DeltaChunk
 from parallax_walk.testbed.scenario import create_scenario
@@ -56,11 +57,38 @@ def test_most_of_a_checkpoint_is_sent_before_it_is_due(monkeypatch):
         assert not simulation.event_counts[name]
 
 
-@pytest.mark.parametrize("options", [{"train_ms": 1500}, {"mbit_s": 0.2}], ids=str)
-def test_no_prefetch_is_sent_with_long_visits_or_full_links(monkeypatch, options):
-    simulation = PrefetchSimulation(monkeypatch, **options)
+def test_no_prefetch_is_sent_with_long_visits(monkeypatch):
+    simulation = PrefetchSimulation(monkeypatch, train_ms=1500)
     simulation.run_updates(SITE_COUNT)
     assert simulation.checkpoints and not simulation.prefetches
+
+
+def test_no_prefetch_is_sent_with_full_links(monkeypatch):
+    """A checkpoint for two sites takes 0.4 s, which is 40% of a link at 0.5 s between updates.
+
+    The first round is slower than that, and its estimates last into the second.
+    """
+    simulation, min_interval_s = PrefetchSimulation(monkeypatch, mbit_s=0.2), 0.5
+    full_link_leads = []
+
+    def record_lead(context, schedule, *arguments):
+        lead = cohorts.plan_prefetch_lead(context, schedule, *arguments)
+        if cohorts.measure_interval_s(schedule.record) < min_interval_s:
+            full_link_leads.append(lead)
+        return lead
+
+    monkeypatch.setattr(waiting, "plan_prefetch_lead", record_lead)
+    simulation.run_updates(SITE_COUNT)
+    assert not any(full_link_leads)
+    for items in (simulation.checkpoints, simulation.prefetches):
+        items.clear()
+    simulation.run_updates(SITE_COUNT)
+    assert simulation.checkpoints and not simulation.prefetches
+    # The limit on the links' share must suffice, although the walk is also slower than planned.
+    monkeypatch.setattr(cohorts, "MAX_PREFETCH_INTERVAL_RATIO", math.inf)
+    decision_count = len(full_link_leads)
+    assert simulation.loop.run_until(lambda: len(full_link_leads) >= decision_count + 50, 60)
+    assert not any(full_link_leads)
 
 
 def test_no_prefetch_is_sent_while_the_token_is_the_limit(monkeypatch):
