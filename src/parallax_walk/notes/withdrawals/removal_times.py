@@ -46,8 +46,8 @@ def has_unsignaled_removal(store: NotesDatabase, list_path: Path) -> bool:
     if store.read_format_version() <= 2:
         return False
     signaled_ms = read_signaled_time_ms(store.directory, list_path)
-    rows = store.read_rows(_SELECT_TIMES, *_KINDS)
-    return any([kind == Kind.REMOVAL_COMMAND and time_ms > signaled_ms for kind, time_ms in rows])
+    rows = [*store.read_rows(_SELECT_TIMES, *_KINDS)]
+    return any(kind == Kind.REMOVAL_COMMAND and time_ms > signaled_ms for kind, time_ms in rows)
 
 
 def store_reported_time(list_path: Path, time_ms: int) -> None:
