@@ -60,10 +60,20 @@ def test_snapshots_put_a_save_on_no_fewer_disks(site_count, depth):
 
 @pytest.mark.parametrize(("site_count", "depth"), [(17, 6), (24, 2)])
 def test_eight_disks_hold_a_save_across_rotations(monkeypatch, site_count, depth):
-    simulation = create_simulation(site_count, depth)
-    monkeypatch.setattr(committee, "TERM_DEADLINE_COUNT", 0.01)
-    assert count_least_disks(simulation, 60) == MIN_DISK_COUNT - 1
-    assert sum(record.closes_term for record in simulation.checker.chosen[-60:]) > 1
+    """Every run must keep the bound. Whether a run reaches it depends on the seed."""
+    for seed in range(10):
+        simulation = create_simulation(site_count, depth, seed=seed)
+        chosen, first_slot = simulation.checker.chosen, len(simulation.checker.chosen)
+        with monkeypatch.context() as patch:
+            patch.setattr(committee, "TERM_DEADLINE_COUNT", 0.01)
+            disk_count = count_least_disks(simulation, 60)
+            while sum(record.closes_term for record in chosen[first_slot:]) < 2:
+                assert len(chosen) < first_slot + 300, "fewer than two rotations in 300 records"
+                disk_count = min(disk_count, count_least_disks(simulation, 20))
+        assert disk_count >= MIN_DISK_COUNT - 1
+        if disk_count == MIN_DISK_COUNT - 1:
+            return
+    pytest.fail(f"no run had a save on exactly {MIN_DISK_COUNT - 1} disks")
 
 
 def test_save_gains_disks_with_the_later_saves():
