@@ -239,6 +239,10 @@ class DiffPool:
             self._timeout_factor = max(1.0, TIMEOUT_DECAY * self._timeout_factor)
         self._waiting.evict_diffs()
         self._logged.evict_diffs()
+        # No record may name a diff without receipts, so nothing else would repeat a failed check.
+        for diff_hash, diff in self._waiting.diffs.items():
+            if diff.summary is None and diff.receipt_sites:
+                self._check_diff(diff_hash, diff)
         fetches, incoming = self._fetches.items(), self._incoming.items()
         self._fetches = {k: x for k, x in fetches if now - x.required_at < 2 * RETRY_INTERVAL_S}
         self._incoming = {k: x for k, x in incoming if now - x.updated_at < ASSEMBLY_TIMEOUT_S}
