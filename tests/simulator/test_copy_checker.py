@@ -142,26 +142,32 @@ def test_loss_of_backups_and_then_of_the_log_loses_no_save(seed):
     assert (result.violation, result.fault_counts["log_loss"]) == (None, 1)
 
 
-def recover_with_one_disk(simulation, record):
-    """Return whether the disk of the receiver of `record` has kept its save."""
-    simulation.wipe_sites(simulation.list_others([record.next_holder.site]))
+def recover_with_one_disk(simulation, record, site):
+    """Return whether the disk of `site` has kept the save of `record`."""
+    simulation.wipe_sites(simulation.list_others([site]))
     simulation.start_sites(simulation.sites)
     assert simulation.run_recover().may_have_lost_saved_updates
     return simulation.checker.history.newest.has_retained(record)
 
 
 def test_recovery_keeps_the_saves_of_the_only_site_with_a_disk():
+    """The snapshot of the newest round is outside the log, at a receiver or at another site."""
     simulation = create_simulation()
-    saved = simulation.checker.saved.values()
-    record = [x for x in saved if x.next_holder.site in list_backup_sites(simulation)][-1]
-    assert recover_with_one_disk(simulation, record)
+    record = max(simulation.checker.saved.values(), key=lambda item: item.step)
+    hashes = {x.weights_hash for x in simulation.checker.chosen[record.slot :]}
+    sites = [
+        site
+        for site in list_backup_sites(simulation)
+        if hashes & copies.list_synced_weights(simulation.machines[site].disk)
+    ]
+    assert sites and recover_with_one_disk(simulation, record, sites[0])
 
 
-@expect_failure("above 16 members only one receiver of each round gets the weights")
+@expect_failure("above 16 members at most one receiver of each round gets the weights")
 def test_recovery_keeps_the_saves_of_every_receiver_of_a_round():
     simulation = create_simulation()
     simulation.get_visit_s = lambda site: 0.2
     simulation.wait_for_saves(15)
     saved = sorted(simulation.checker.saved.values(), key=lambda record: record.step)
     record = [x for x in saved[:-1] if x.next_holder.site in list_backup_sites(simulation)][-1]
-    check_known_bug(recover_with_one_disk(simulation, record))
+    check_known_bug(recover_with_one_disk(simulation, record, record.next_holder.site))
