@@ -9,7 +9,8 @@
 **Cost.** Such a site does not relay or answer until its share is back. In a container or on ZFS that applies to every restart. It could not train without the share before either.
 
 **A gap in that fix,** found by an independent test on a real node: a restart without the share wrote a new copy into the bare mount point, and later reboots read that one.
-Only a first use or a restore now creates a copy. So a share that has really lost the file costs a restore at the next reboot.
+A start now creates a copy only at its first use or after a restore. The same test then found that a share which is mounted later never got one, and blocked the next reboot.
+So a running node also creates it on any file system other than the root's and the state directory's. A bare mount point on a third local file system still hides the gap.
 
 **What stays.** An image that is under about a second older than the node's last write.
 

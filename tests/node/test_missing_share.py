@@ -1,6 +1,8 @@
 """A disk image that is restored while the share with the site's `last-run.*` copy is missing."""
 
+import os
 import shutil
+import tempfile
 from contextlib import closing
 
 import pytest
@@ -88,3 +90,17 @@ def test_restart_without_the_share_leaves_no_copy_in_the_mount_point(machine, tm
         start_node(machine)
     (tmp_path / "unmounted").rename(share)
     assert start_node(machine) is Continuity.REBOOTED
+
+
+def test_share_that_is_mounted_after_the_first_start_gets_a_copy(machine, tmp_path):
+    share = tmp_path / "share"
+    start_node(machine)
+    shutil.rmtree(share)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        if os.stat(directory).st_dev == machine.stat().st_dev:
+            pytest.skip("needs a second file system")
+        share.symlink_to(directory)
+        with update_last_run_copies(create_config(machine), b"genesis"):
+            pass
+        shutil.rmtree(tmp_path / "run")
+        assert start_node(machine) is Continuity.REBOOTED

@@ -60,7 +60,7 @@ def update_last_run_copies(config: NodeConfig, genesis_hash: bytes) -> Iterator[
             with suppress(OSError, msgspec.DecodeError):
                 run = read_last_run(path)
                 run = run._replace(write_count=int.from_bytes(count_path.read_bytes()[:8]))
-                if run != copied_run and copy_path.is_file():
+                if run != copied_run and _may_write_copy(copy_path, count_path):
                     _store_copy(copy_path, msgspec.json.encode(run))
                     copied_run = run
 
@@ -73,6 +73,12 @@ def update_last_run_copies(config: NodeConfig, genesis_hash: bytes) -> Iterator[
         stop_requested.set()
         for thread in threads:
             thread.join(READ_TIMEOUT_S)
+
+
+def _may_write_copy(path: Path, count_path: Path) -> bool:
+    """A directory without the file, on a local file system, may be a bare mount point."""
+    local_devices = {os.stat(item).st_dev for item in ("/", count_path)}
+    return path.is_file() or path.parent.stat().st_dev not in local_devices
 
 
 def _store_copy(path: Path, data: bytes) -> None:
