@@ -195,7 +195,7 @@ def test_walk_resumes_if_a_diff_that_was_appended_in_transit_reaches_no_acceptor
     assert 1 <= simulation.event_counts["regenerated"] <= 2
 
 
-@expect_failure("an undeliverable diff that was appended in transit stops saves for about 16 s")
+@expect_failure("an undeliverable diff that was appended in transit stops saves for up to 19 s")
 def test_diff_that_reaches_no_acceptor_stops_saves_for_at_most_five_seconds():
     simulation = create_undeliverable_simulation()
     save_times = [simulation.loop.now]
