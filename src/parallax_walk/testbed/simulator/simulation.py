@@ -98,7 +98,15 @@ class Simulation:
         self.event_counts[event] += 1
         for listener in self.listeners:
             listener(self.loop.now, site, event, fields)
-        self.checker.check_event(self.hosts[site], event, fields)
+
+        def check_event() -> None:
+            self.checker.check_event(self.hosts[site], event, fields)
+
+        if event == "fork_detected" and not self.hosts[site].is_alive:
+            # The site's next process is being created, and `hosts` still has the stopped one.
+            self.loop.call_later(0, None, check_event)
+        else:
+            check_event()
 
     def check_weights_run(self, weights: Weights, run_id: int) -> None:
         self.checker.history.check_run(weights.weights_hash, run_id)
