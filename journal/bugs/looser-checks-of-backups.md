@@ -18,3 +18,11 @@
 (`test_lost_receipt_costs_no_further_snapshot`).
 
 **A test that raced.** `test_lost_diff_costs_no_update_before_the_last_snapshot` cut the power 40 saves after the 256th, which could be in the round that starts the download. It now cuts it at the next round.
+
+**Repairs under the default design.** A later review found that `tests/engine/test_backup_repairs.py` ran only with `diffs`. Its cases now run with `snapshots` too, where they apply. None of the four that had failed there showed a hole:
+
+- A diff that took long to store was deleted once the same disk had a later witnessed snapshot, as it should be. The test now drops the snapshots that are pushed to that site.
+- In a paused walk, two disks had the last weights, so the two cases found no sole backup. A new test loses both. It fails if the coordinator requests neither snapshots nor backups.
+- The test of requests that go beyond the nearest sites needs a `WeightsBackupRequest`, and none is sent while snapshots arrive. It runs only with `diffs`.
+
+The model is again searched with two sites, two records and a replacement, but without a lost disk. With one, the search had not ended after two minutes.

@@ -7,14 +7,16 @@ from msgspec.structs import replace
 
 from parallax_walk.engine.consensus.backup_tracker import BACKUP_SITE_COUNT
 from parallax_walk.engine.consensus.catalog import MAX_UNWRITTEN_COUNT
+from parallax_walk.engine.log.backup_messages import SnapshotChunk
 from parallax_walk.engine.log.messages import BackupStored, DiffBackupRequest, WeightsBackupRequest
 from parallax_walk.engine.messages import WeightsRequest
 from parallax_walk.engine.visits import committee
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
+from parallax_walk.protocol.environment import BackupDesign
 from parallax_walk.protocol.inventory import create_excluded_label
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import parse_blob_name
-from tests.engine.test_diff_backups import create_simulation, list_diff_files
+from tests.engine.test_diff_backups import DESIGNS, create_simulation, list_diff_files
 from tests.engine.test_diff_log import Traffic, list_keepers
 
 # That of docs/protocol.md, for links on which a download takes no time.
@@ -81,8 +83,9 @@ def destroy_site(simulation, site):
 
 
 @pytest.mark.parametrize("lose_disk", [wipe_site, restore_site, remove_site, destroy_site])
-def test_no_later_save_depends_on_a_lost_disk(lose_disk):
-    simulation = create_simulation(18)
+@pytest.mark.parametrize("design", DESIGNS)
+def test_no_later_save_depends_on_a_lost_disk(lose_disk, design):
+    simulation = create_simulation(18, backup_design=design)
     lose_disk(simulation, find_sole_backup(simulation))
     # A round that has just ended can still be on its way to the receivers.
     simulation.loop.run_for(0.1)
@@ -90,22 +93,42 @@ def test_no_later_save_depends_on_a_lost_disk(lose_disk):
     assert simulation.event_counts["backup_requested"] <= 2
 
 
-@pytest.mark.parametrize("lose_disk", [wipe_site, remove_site])
-def test_backup_is_made_again_while_the_walk_is_paused(lose_disk):
-    simulation = create_simulation(20)
+def pause_walk(simulation):
     # The pause stages a version, which would put the weights on every disk.
     Traffic(simulation).is_lost = lambda site, neighbor, message: (
         isinstance(message, WeightsRequest) and message.priority >= PUBLICATION_PRIORITY
     )
     simulation.authority._set_paused(True)
     simulation.loop.run_for(3)
+
+
+@pytest.mark.parametrize("lose_disk", [wipe_site, remove_site])
+def test_backup_is_made_again_while_the_walk_is_paused(lose_disk):
+    simulation = create_simulation(20)
+    pause_walk(simulation)
     lose_disk(simulation, find_sole_backup(simulation))
     assert not is_backed_up(simulation)
     assert simulation.loop.run_until(lambda: is_backed_up(simulation), REPAIR_TIME_S)
 
 
-def test_backup_is_made_again_without_a_majority():
-    simulation = create_simulation(22)
+@pytest.mark.parametrize("lose_disk", [wipe_site, remove_site, destroy_site])
+def test_lost_snapshot_is_replaced_while_the_walk_is_paused(lose_disk):
+    simulation = create_simulation(20, backup_design=BackupDesign.SNAPSHOTS)
+    pause_walk(simulation)
+    record = simulation.checker.history.witnessed
+    # The snapshot and the last diff can be on different disks, and either is a backup.
+    for site in list_outside_sites(simulation):
+        names = simulation.machines[site].disk.get_synced_blobs()
+        if any(parse_blob_name(name)[0] == record.weights_hash for name in names):
+            lose_disk(simulation, site)
+    assert not is_backed_up(simulation)
+    assert simulation.loop.run_until(lambda: is_backed_up(simulation), REPAIR_TIME_S)
+    assert simulation.checker.history.witnessed.step == record.step
+
+
+@pytest.mark.parametrize("design", DESIGNS)
+def test_backup_is_made_again_without_a_majority(design):
+    simulation = create_simulation(22, backup_design=design)
     site = find_sole_backup(simulation)
     others = [x for x in list_outside_sites(simulation) if x != site]
     simulation.stop_sites(others[2:])
@@ -115,8 +138,9 @@ def test_backup_is_made_again_without_a_majority():
     assert simulation.get_pause(others[0]).cause is PauseCause.NO_MAJORITY
 
 
-def test_backup_is_made_again_after_a_site_finds_its_files_damaged():
-    simulation = create_simulation(18)
+@pytest.mark.parametrize("design", DESIGNS)
+def test_backup_is_made_again_after_a_site_finds_its_files_damaged(design):
+    simulation = create_simulation(18, backup_design=design)
     site = find_sole_backup(simulation)
     engine, disk = simulation.hosts[site].engine, simulation.machines[site].disk
     simulation.machines[site].record_lost_files(simulation.loop.now)
@@ -139,8 +163,9 @@ def delay_backups(engine, delay_s):
 
 
 @pytest.mark.parametrize("is_rotating", [False, True])
-def test_every_save_has_backups_although_these_are_slow(monkeypatch, is_rotating):
-    simulation = create_simulation(17)
+@pytest.mark.parametrize("design", DESIGNS)
+def test_every_save_has_backups_although_these_are_slow(monkeypatch, is_rotating, design):
+    simulation = create_simulation(17, backup_design=design)
     if is_rotating:
         monkeypatch.setattr(committee, "TERM_DEADLINE_COUNT", 0.01)
     for host in simulation.hosts.values():
@@ -149,15 +174,20 @@ def test_every_save_has_backups_although_these_are_slow(monkeypatch, is_rotating
     assert not is_rotating or any(record.closes_term for record in simulation.checker.chosen[-60:])
 
 
-def test_backup_that_took_long_to_store_is_kept():
-    simulation = create_simulation(17, depth=4)
+@pytest.mark.parametrize("design", DESIGNS)
+def test_backup_that_took_long_to_store_is_kept(design):
+    simulation = create_simulation(17, depth=4, backup_design=design)
     site = simulation.list_others(list_keepers(simulation))[0]
     engine, chosen = simulation.hosts[site].engine, simulation.checker.chosen
     record = next(
         x for x in reversed(chosen) if x.visit and site not in (x.author, x.next_holder.site)
     )
     request = DiffBackupRequest(chosen[record.slot - 1], record, record.hash)
+    # A later snapshot on this disk, downloaded or pushed, would rightly release the diff.
     engine._backup_writer._store_snapshot = lambda target, newest: None
+    Traffic(simulation).is_lost = lambda sender, neighbor, message: (
+        neighbor == site and isinstance(message, SnapshotChunk)
+    )
     delay_backups(engine, 2.5)
     engine.context.network._dispatch(simulation.list_acceptors()[0], request)
     # As many records pass meanwhile in a fast walk.
@@ -190,8 +220,9 @@ def test_requests_go_beyond_the_nearest_sites_if_none_of_them_answers():
     assert len(silent_sites) == BACKUP_SITE_COUNT
 
 
-def test_restart_of_a_site_whose_files_precede_a_version_needs_no_repair():
-    simulation = create_simulation(18)
+@pytest.mark.parametrize("design", DESIGNS)
+def test_restart_of_a_site_whose_files_precede_a_version_needs_no_repair(design):
+    simulation = create_simulation(18, backup_design=design)
     site = find_sole_backup(simulation)
     simulation.hosts[site].trainer.get_error = lambda: "the trainer is starting"
     walk = replace(simulation.manifest.walk, publish_interval_s=2.0)

@@ -8,6 +8,8 @@ SIZE = DiffBackupsSize()
 TWO_RECORDS = DiffBackupsSize(site_count=1, replacement_count=1)
 TWO_LOSSES = DiffBackupsSize(record_count=1, loss_count=2)
 REQUIRED_SNAPSHOTS = DiffBackupsSize(loss_count=0, requires_snapshots=1)
+# Two sites, two records and a replacement. With a lost disk too, the search takes too long for CI.
+REPLACEMENT = DiffBackupsSize(loss_count=0, replacement_count=1)
 
 SNAPSHOT_RECEIPT = "has_bit(snapshot_receipts[holder], get_id(traced_step))"
 IS_COUNTED = "is_counted(holder, r) && "
@@ -101,7 +103,9 @@ def find_violation(size, original, replacement):
     return check_model(source.replace(original, replacement), size, memory_limit_mb=512).violation
 
 
-@pytest.mark.parametrize("size", [SIZE, TWO_RECORDS, TWO_LOSSES, REQUIRED_SNAPSHOTS], ids=str)
+@pytest.mark.parametrize(
+    "size", [SIZE, TWO_RECORDS, TWO_LOSSES, REQUIRED_SNAPSHOTS, REPLACEMENT], ids=str
+)
 def test_model_has_no_violation(size):
     result = check_model(read_model(size), size, memory_limit_mb=512)
     assert result.violation is None

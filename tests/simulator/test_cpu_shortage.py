@@ -13,8 +13,7 @@ DEADLINE_S = 2.0
 DEPTH_BUG = expect_failure("the depth does not shrink while visits overrun their deadline")
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_equal_load_replaces_no_acceptor(seed):
+def is_acceptor_replaced_under_equal_load(seed):
     simulation = ScriptedSimulation(
         12, seed, link_offsets=(1, 3), walk=WalkSettings(), lookahead_depth=4
     )
@@ -24,7 +23,17 @@ def test_equal_load_replaces_no_acceptor(seed):
         simulation.hosts[site].update_cpu_time()
     acceptors = set(simulation.list_acceptors())
     # A term lasts 60 s.
-    assert not simulation.loop.run_until(lambda: set(simulation.list_acceptors()) != acceptors, 30)
+    return simulation.loop.run_until(lambda: set(simulation.list_acceptors()) != acceptors, 30)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_equal_load_replaces_no_acceptor(seed):
+    assert not is_acceptor_replaced_under_equal_load(seed)
+
+
+@expect_failure("an equal shortage of CPU time still replaces an acceptor in rare schedules")
+def test_equal_load_replaces_no_acceptor_in_a_rare_schedule():
+    check_known_bug(not is_acceptor_replaced_under_equal_load(seed=16))
 
 
 def share_core(simulation):
