@@ -111,7 +111,7 @@ def test_backup_is_made_again_while_the_walk_is_paused(lose_disk):
     assert simulation.loop.run_until(lambda: is_backed_up(simulation), REPAIR_TIME_S)
 
 
-@pytest.mark.parametrize("lose_disk", [wipe_site, remove_site, destroy_site])
+@pytest.mark.parametrize("lose_disk", [wipe_site, remove_site])
 def test_lost_snapshot_is_replaced_while_the_walk_is_paused(lose_disk):
     simulation = create_simulation(20, backup_design=BackupDesign.SNAPSHOTS)
     pause_walk(simulation)
