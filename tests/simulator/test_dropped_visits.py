@@ -106,3 +106,14 @@ def test_charged_result_outlives_a_restart():
     resume_walk()
     simulation.wait_for_saves(2 * SITE_COUNT)
     assert not list_causes(events, "early_visit_dropped")
+
+
+def test_partition_does_not_lengthen_the_resend_timeout_of_a_diff():
+    simulation, _ = create_simulation()
+    simulation.send_read = lambda *_: None
+    for is_isolated in (True, False):
+        for site in simulation.sites:
+            simulation.set_isolated([site], is_isolated)
+        simulation.loop.run_for(is_isolated * 40)
+    # The first copies can be lost while the topology converges. The longest timeout is over 32 s.
+    simulation.wait_for_saves(2 * SITE_COUNT, timeout_s=20)

@@ -75,7 +75,10 @@ class DiffStager:
             self._start_diff(diff_hash)
         is_staged = self._has_quorum()
         if not is_staged and self._is_overdue(len(diff)):
-            self._recipients, self._resend_count = set(self._receipts), self._resend_count + 1
+            # Only an unanswered copy lengthens the timeout. A site that is cut off sends none.
+            has_unanswered_copy = not self._recipients <= self._receipts
+            self._resend_count = max(1, self._resend_count + has_unanswered_copy)
+            self._recipients = set(self._receipts)
         sites = list_recipient_sites(context, chain) & view.reachable
         holders, now = list(map(context.topology.get_holder, sorted(sites))), context.get_time()
         self._owed_times = {
