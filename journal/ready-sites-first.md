@@ -99,7 +99,9 @@ The successor was built, without a limit. With the nearest site, an acceptor cou
 - **The end of a round** is still a barrier. Its last sites pass if results of the next round wait, and lose an update. These are the same sites until the tour is redrawn. Their share over many rounds was not measured.
 - **A small consortium with a few much slower sites loses updates.** An independent test of real nodes found it, on 24 sites at depth 10, of which two are 4 times and one 7.5 times slower. Each round waits for the two, which need 1.8 rounds.
   Simulated with two seeds, the fixed order made 107 and 105 updates in 20 s at an age of 12.9, and this design 79 and 85 at 11.8. Deferring only sites that need up to 1.5 rounds gave 107 and 98 at 12.9, and up to one round 104 and 95.
-  The slowest of the 600 sites are near 1.5, and were not measured with that limit, so it stays at 2. This is an expected failure.
+  Under churn, a limit of 1.5 changed nothing. On 150 simulated sites at depth 64, in a newly generated scenario, both limits gave 61.5 sites computing at an age of 65.0 with seed 1, and 61.7 at 65.7 with seed 2.
+  The test of this case passed with 1.5. But among 40 sites with visits of unpredictable length, the sites then had 2 to 5 updates, where the test of their shares allows a difference of 2.
+  So the limit stays at 2, and this is an expected failure. Whether the lower limit causes that spread, or only changes the timing, was not examined.
 - **A site's fourth turn** keeps the token until the site has a result, to protect its quarter of the updates. A hung site looks the same, and held it for up to eight visits among ten simulated sites.
   That needs a round shorter than about three turnarounds, and is an expected failure.
 - **The mean age** is still up to a twentieth above the depth among 600 sites, and a fifth among those 24. Sites that need about a round count for less than they take.
