@@ -12,7 +12,7 @@ The rate should fall about in proportion, and be back within 30 s.
     python -m benchmarks.handoff.simulate_data_plane 120.json 80 --cpu --scale 64 --warmup 8 --duration 15 \
         --windows 7 --fault starve:all --cores 0.2 --fault-windows 4
 
-**Everything here is simulated,** with [fixed costs of CPU time](simulated-cpu-time.md), one seed and one run each. An acceptor uses about 0.9 cores at the full rate.
+**Except for [one run](#on-real-nodes), everything here is simulated,** with [fixed costs of CPU time](simulated-cpu-time.md), one seed and one run each. An acceptor uses about 0.9 cores at the full rate.
 The commits of a pair also differ by other work on the acceptors and the token. `benchmarks/faults/cpu_starvation.py` makes the same test on real nodes.
 
 ## What fed the overload
@@ -49,6 +49,21 @@ In the first two rows, sites that became acceptors during the minute were not st
 `tests/simulator/test_cpu_starvation.py` repeats this on 20 sites with the checker on. It guards the property, but also passes with the fixed timers, which 20 sites are too few to show.
 
 **A wrong guess:** I expected the overload to outlast its cause. With the cumulative reports it did not, even with fixed timers. The timers cost the rate during the shortage.
+
+## On real nodes
+
+    python -m benchmarks.faults.cpu_starvation 120.json results --lookahead-depth 40 --warmup-s 40 --recovery-s 45 \
+        --starve acceptors:1 --starve all:1
+
+One run of `205781c5`, on 13 cores of a shared machine, and none of release 0.6.0. A version spread just before the second phase.
+
+| Starved | Cores before, during | Saves a second before, during | Back within |
+|---|---|---|---|
+| Acceptors | 2.0, 1 (50%) | 13.8, 7.8 (56%) | 10 s |
+| All 120 nodes | 5.7, 1 (18%) | 9.5, 0.1 (1%) | 23 s |
+
+So the overload ended with its cause, but with all nodes starved the walk nearly stood: 120 nodes need more than one core without any update, and their links timed out.
+**The checker reported a violation of P5.** One site had its last turn 20 s after the shortage, and none in the following 375 updates, against a bound of 239. The cause was not found, and no test reproduces it.
 
 ## What stands in the way
 

@@ -1,5 +1,7 @@
 # Where the time goes
 
+The first sections describe `69fdf3cf`, before the speed work of this release. [The last](#after-the-speed-work) has the table after it.
+
 ## Question, written before the run
 
 With default settings, what keeps the 600 nodes of `scenarios/consortium-private.json` below the rate
@@ -146,3 +148,65 @@ The slot of 30.9 ms is 21.7 ms above the limit of the links.
 
 **A wrong guess:** I expected late checkpoints from the acceptors to fill the slow slots, as [at depth 256](separate-machines.md#where-a-slot-goes). Holders waited for an acceptor's sum or encoding
 for 2% of the slow slots' time. A slow sum delays the token only through the later phases: it adds 0.19 s, with its encoding, to the visits for which the token waits.
+
+## After the speed work
+
+The same method, on 24 machines with 25 sites each. **One run** of `ad4a6429`, which saved 11,618 updates in 422 s without a violation. The window is steps 5,400 to 11,600, at a mean planned age of 95.
+**Steal took 23 of the 192 cores,** against 8 of 96 above, so the two tables compare in their parts and not in their rates. [Alternating runs](full-size-runs.md) compare the releases.
+
+| What | Measured | Limit, or cause |
+|---|---|---|
+| **The window's 6,250 updates** | **177 s, or 35.4 a second** | |
+| Limit of the links | | **72 s, or 87 a second:** 11.5 ms a slot, over 1.62 links. The tour alone would allow about 110 |
+| The same with the holder's code as it is | | 91 s, or 69 a second |
+| Limit of the depth | | 158 a second for the visits alone, and 51 with the measured 1.89 s from an ancestor's record to a quorum's receipts |
+| Limit of the CPUs | | About 130 a second on these cores. One core allows an acceptor 51, at 19.7 ms an update with the tracer |
+| **Phases** | **Half, 90%, last** | **Why the last 1% were last** |
+| From the first node's start until caught up | 8, 11, 20 s | Not examined. They have no slow link in common |
+| Every site's first update | 42, 63, 68 s | Probably their turns came last. None is one of the slowest sites, which had taken until 114 s |
+| An update of every site: median of the 7 spans that begin in the window | 8, 15, 22 s | Probably their turns came last, or they had passed. The worst span took 34 s, against 134 |
+| A version is stored: median of 3 | 13, 21, 24 s | Slow links: 10 of 18 have uplinks of 20 or 50 Mb/s. It is published after 32 s |
+| **Requests, in the window** | **Median, p99** | **Where the time goes** |
+| A slot of the token | 16, 191 ms | Below |
+| From a record to `saved` | 1.9, 4.0 s | It is certified after 0.42 and 1.2 s, and witnessed after 1.8 and 3.4 s. A round now waits for its snapshot |
+| A read | 0.17, 0.68 s | All 4,178 of the run were answered |
+| A checkpoint, from sending to its last byte | 0.25, 1.3 s | |
+| A diff, from sending to a quorum's receipts | 0.34, 0.97 s | Most holders no longer wait for this |
+| **The sites' time by phase, %** | **Window; first updates up to 90%; versions up to 90%** | |
+| Computing | 4.2; 1.7; 3.6 | |
+| Waiting for a transfer | 4.2; 0.9; 3.6 | |
+| Waiting for an acceptor to sum and encode | 2.3; 0.1; 2.0 | |
+| Waiting for the budget files and the reservation | 0.02; 0.04; 0.02 | |
+| Waiting for the token with a finished result | 5.0; 0.4; 3.2 | Half of what it was |
+| Waiting until the next visit is due | 84.3; 96.8; 87.5 | By design |
+| **Resources, % of the time in use** | **The same three spans** | |
+| CPU of the node: acceptors; other sites | 70, 24, 64; 4.0, 2.0, 4.3 | The machines were 39% busy, steal included |
+| Disk: acceptors; other sites | 34, 8, 32; 1.5, 0.9, 1.5 | No holder waited for a commit |
+| Sending: acceptors; other sites | 5.7, 2.9, 5.9; 1.2, 0.3, 1.8 | |
+
+The table below has the mean milliseconds of a slot in every traced run of 600 sites. The second and third were made on the way, on another 24 machines.
+
+| | `69fdf3cf` | `5068f39e` | `2052525f`, depth 100 | `ad4a6429` | Its quiet 30% |
+|---|---|---|---|---|---|
+| What had changed | | Ready sites first, the running sum | The short token, earlier notices | Fewer passes and detours | |
+| Steal, cores | 8 of 96 | 20 of 192 | 18 of 192 | 23 of 192 | |
+| Links | not recorded | 1.91 | 1.60 | 1.62 | 1.17 |
+| Declared delays and rates | 9.2 | 14.3 | 11.2 | 11.5 | 7.7 |
+| The path beyond that | 7.5 | 8.2 | 7.1 | 9.3 | 2.5 |
+| Holder on a CPU | 3.5 | 2.9 | 2.8 | 3.4 | 3.0 |
+| Holder in the run queue, or blocked | 2.9 | 1.1 | 0.8 | 1.6 | 0.8 |
+| Holder without a result | 7.8 | 0 | 0.4 | 2.3 | 2.8 |
+| **Slot** | **30.9** | **26.6** | **22.3** | **28.1** | **16.8** |
+
+### What stands in the way of 75 a second
+
+That needs a slot of 13.3 ms, and a result 1.3 s after its ancestor's record.
+
+1. **The path beyond its declared delay: 9.3 ms, and 2.5 between quiet machines.** Every link wakes two proxies, a tunnel and a node, and steal delays each. No available set of machines stayed quiet for a run.
+2. **Detours: about 3 ms of declared delay, and their wake-ups.** Handing the token to a finished site removed most of the waits for results, but a skipped site must be fetched later.
+   The tail was traded for links, and the mean slot fell much less than the waits did.
+3. **The turnaround is still 1.9 s,** of which 0.66 s is training. The sum and the encoding take 0.36 s, the download 0.33 and the receipts 0.37. An acceptor's jobs take three to four times
+   their CPU time, in the interpreter lock, the run queue and steal. The late results cause the detours, and the remaining waits: holders that announced a result and then needed its receipts.
+4. **An acceptor still takes 16 to 20 ms an update.** A diff's check takes 0.9 ms in a loop and 3.5 to 4.7 ms in a node. Moving the arithmetic to a process of its own was not built.
+
+Even the quiet slots allow only 60 a second. **A wrong guess:** I expected most of the 7.8 ms of waits to become rate.
