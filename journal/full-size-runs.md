@@ -19,3 +19,95 @@ The 2,000 sites alternate on 24 further machines. The estimate is 45 minutes.
 
 4. How many sites compute with the 84 MB adapter at depth 16, in a run that publishes a version? On 32 cores, the 48 evaluations of that size never ended within a run.
    The estimated need is 6 machines, for the same time.
+
+## Method
+
+The virtual machines have 8 AMD EPYC cores, of speeds that differ by up to a factor of two, and a tunneled network that adds 2 to 3 ms. *Steal* is the time that they waited for a physical core.
+[The manual](../docs/scale.md#against-release-060) has the commands and the main figure of each run. This entry has the rest. A cell lists the three runs in order, and no run had a violation.
+
+The runs compare whole releases. Each change's gain by itself is in its own entry, and is mostly simulated. The measured commits precede the last repairs, which act only after faults, and the removal of [the falling depth](depth-under-overruns.md).
+The two sets of machines took 396 core-hours.
+
+[Where the time goes](where-the-time-goes.md#after-the-speed-work) answers the first question, and [the token's path](token-serial-path.md#what-stands-in-the-way) the second.
+
+## Default settings
+
+The window starts at step 5,400, and ends at step 14,000 or with the run after about 505 s. Only the first and third runs of `ad4a6429` reached that step.
+
+| | `cd6ee57b` | `ad4a6429` |
+|---|---|---|
+| Group of machines | A, B, A | B, A, B |
+| Steal in the window, of 96 cores | 12.5, 5.9, 9.6 | 6.7, 15.7, 9.1 |
+| Updates a second in the window | 33.8, 36.7, 34.2 | 43.8, **30.9**, 36.9 |
+| Time until step 5,400, s | 284, 273, 295 | 249, 236, 235 |
+| Updates in the whole run | 13,022, 13,795, 12,636 | 16,581, 13,869, 15,130 |
+| Mean age in the window | 118, 120, 116 | 103, 105, 105 |
+| Passes | 409, 453, 376 | 7, 90, 12 |
+| Links for each update | 1.3, 1.3, 1.3 | 1.8, 1.8, 1.8 |
+| MB for each update | 6.4, 6.4, 6.6 | 7.3, 7.8, 7.4 |
+| Record to `saved`: median; p99, s | 1.3, 1.2, 1.3; 2.9, 2.1, 2.1 | 1.6, 1.6, 1.6; 2.7, 3.2, 2.8 |
+| Read p99, s; all were answered | 0.70, 0.53, 0.74 | 0.60, 1.12, 0.87 |
+
+**No gain is shown in the window.** The ranges overlap, and steal orders the runs. The new engine was 19% faster with little steal, 8% with some, and slower with much.
+It needs more links, and so probably suffers more from late wake-ups. It is faster in all three pairs while the depth limits the rate, and its updates are younger.
+The costs are 15% more bytes, and saves that come 0.3 s later.
+
+## 2,000 sites at depth 384
+
+The window starts at 60 s. The runs lasted 214 to 259 s, except the last of `ad4a6429`, which lasted 668 s and published five versions.
+
+| | `cd6ee57b` | `ad4a6429` |
+|---|---|---|
+| Steal, of 192 cores | 22, 18, 18 | 19, 19, 18 |
+| The slowest 20 s in the window, updates a second | 6.5, 19.3, 0.6 | 31.2, 13.8, 22.8 |
+| Record to `saved`, p99, s | 38, 48, 26 | 5.5, 13.1, 5.6 |
+| Updates without `saved` | 0, 0, 1,186 | 0, 0, 0 |
+| Fetch timeouts | 833, 1,195, 1,407 | 152, 993, 1,869 |
+| Read p99, s; all were answered | 4.0, 1.4, 2.3 | 1.0, 1.8, 1.2 |
+
+Release 0.6.0 collapsed again in its third run, and the new engine in none. **The target of 55 is missed.** A slot needs 18 ms for it, and took 26 in the traced run: 9.7 of declared delay, 8.4 more on the path, and 7.4 at the holder.
+The idle nodes take 60 cores and wake together, with 83 to a machine. The dip of the second run and the fetch timeouts are unexplained. In the traced run, acceptors held some due requests for 3 to 9 s without computing.
+The first 20 s are slow in every run. At its first start each site also announces its guarantee to all others, which took 6 million frames. I did not examine whether that is the cause.
+
+## 84 MB at depth 16
+
+The window starts at 70 s, and the runs lasted 203 to 283 s. All but the first of `cd6ee57b` published a version.
+
+| | `cd6ee57b` | `ad4a6429` |
+|---|---|---|
+| Mean age | 14.3, 14.4, 14.8 | 14.9, 15.7, 15.4 |
+| A finished result waits for the token, s | 8.1, 5.4, 5.1 | 1.4, 1.3, 1.2 |
+| Reads refused, of about 2,600 | 43, 2, 0 | 0, 1, 0 |
+| Read p99, s | 8.6, 6.6, 7.8 | 4.6, 5.4, 8.9 |
+
+**The target of 14 is missed by up to a tenth.** A visit starts 0.8 s after its ancestor, and its result waits 1.3 s. The runs lie in the first round, in which no site's speed is known, and a version's evaluations
+saturated single machines for a fifth of the samples. Reads take seconds in both releases.
+
+## The two designs for backups
+
+`ad4a6429` at depth 100, on the two groups of 12 machines, from 30 to about 100 s.
+
+| | Diffs | [Snapshots](round-snapshots.md) |
+|---|---|---|
+| Steal, cores | 7.9, 11.9, 10.4 | 13.9, 11.5, 15.0 |
+| Updates a second | 31.7, 35.1, 38.4 | 32.3, 32.5, 31.3 |
+| MB for each update | 6.9, 6.4, 6.6 | 7.0, 7.0, 7.3 |
+| Record to `saved`: median; p99, s | 1.6, 1.4, 1.2; 2.9, 2.5, 2.0 | 1.6, 1.7, 1.5; 3.1, 3.3, 2.6 |
+
+The snapshots' median rate is 8% lower, with more steal. That is well under the fifth that the safer design may cost, so it stays the default.
+
+## On 32 cores
+
+| Behind a slow link | `cd6ee57b` | `a91c068a` |
+|---|---|---|
+| The machine's wait for its host, core-seconds | 475, 13, 3 | 90, 4, **2,316** |
+| Updates a second | 4.1, 5.7, 4.4 | 8.5, 9.6, **1.4** |
+| Record to `saved`: median; p90, s | 2.0, 2.2, 2.0; 3.5, 14.7, 5.3 | 2.2, 2.1, 3.1; 3.3, 3.0, 6.6 |
+| MB for each update | 21, 20, 27 | 17, 17, 32 |
+| Read p99, s | 2.2, 1.1, 1.1 | 1.2, 1.1, 4.8 |
+
+The third run of `a91c068a` lost about a third of its CPU time to the host, and was not repeated. Its rate fell much further than that.
+**The p99 of 5 s is missed.** The simulator gives [3.1 s](saves-behind-a-slow-link.md). Only summaries of the real runs were kept, so I do not know which saves were the slow ones.
+
+[Churn](ready-sites-first.md) and the [reboot](reboot-of-all-sites.md) are in their own entries. The churn runs lasted 240 s of the scenario's 360. Two updates in their three runs got no `saved` from a running receiver, which is unexplained.
+An earlier run of `d8e0f607` under a sampling profiler had a violation of P5, because one node froze. That is probably [a deadlock of CPython 3.11](https://github.com/python/cpython/issues/106883), against which the profiler now guards.

@@ -71,6 +71,8 @@ A window with 84 MB has only 20 to 30 saves. The default's rate was 17% below th
   An earlier run ended after six such tries, because a wiped site did not report the saved step within 120 s. Its logs were not kept, the machine was overloaded, and it did not recur.
 - **Beside 0.6.0,** 24 nodes, upgraded one at a time with one return, and again with twelve of each release under a new coordinator. Snapshots went only to new sites, and both runs survived the loss of the log.
 
+[On 600 real nodes](full-size-runs.md#the-two-designs-for-backups), the median rate was 8% lower than with diffs, and a save came 0.2 s later.
+
 ## Decision
 
 `snapshots` is the default. It cost 2 to 5% of the simulated rate, and 8% in the one run with a slow region; we did not find out why. Acceptors do no more work.

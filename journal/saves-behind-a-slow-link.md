@@ -42,6 +42,8 @@ Only the second pair differs by nothing but its change. A first try of that long
 
 A typical save now waits 0.25 s for its certificate, 0.9 s for the next round and 0.3 s for that round's quorum. In the few above 4 s, the round's result came late to the receiver, or the commit stalled.
 
+[On 600 real nodes](full-size-runs.md#on-32-cores) the p99 is higher, and misses the target.
+
 ## What remains
 
 - The one missing save was not examined. A receiver that never gets its token, as when a relay dies and a regeneration follows, cannot acknowledge it.
