@@ -106,7 +106,7 @@ The snapshots' median rate is 8% lower, with more steal. That is well under the 
 | MB for each update | 21, 20, 27 | 17, 17, 32 |
 | Read p99, s | 2.2, 1.1, 1.1 | 1.2, 1.1, 4.8 |
 
-The third run of `a91c068a` lost about a third of its CPU time to the host, and was not repeated. Its rate fell much further than that.
+The third run of `a91c068a` lost a quarter of its CPU time to the host, and was not repeated. Its rate fell much further than that.
 **The p99 of 5 s is missed.** The simulator gives [3.1 s](saves-behind-a-slow-link.md). Only summaries of the real runs were kept, so I do not know which saves were the slow ones.
 
 [Churn](ready-sites-first.md) and the [reboot](reboot-of-all-sites.md) are in their own entries. The churn runs lasted 240 s of the scenario's 360. Two updates in their three runs got no `saved` from a running receiver, which is unexplained.
