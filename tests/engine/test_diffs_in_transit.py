@@ -19,7 +19,6 @@ from tests.engine.test_diff_log import (
     use_rules_of_large_consortia,  # noqa: F401
 )
 from tests.engine.test_failing_candidate import drop_sent_weights
-from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 SITE_COUNT, DEPTH = 12, 3
@@ -195,7 +194,6 @@ def test_walk_resumes_if_a_diff_that_was_appended_in_transit_reaches_no_acceptor
     assert 1 <= simulation.event_counts["regenerated"] <= 2
 
 
-@expect_failure("an undeliverable diff that was appended in transit stops saves for up to 19 s")
 def test_diff_that_reaches_no_acceptor_stops_saves_for_at_most_five_seconds():
     simulation = create_undeliverable_simulation()
     save_times = [simulation.loop.now]
@@ -204,4 +202,6 @@ def test_diff_that_reaches_no_acceptor_stops_saves_for_at_most_five_seconds():
     )
     simulation.wait_for_saves(2 * 20, timeout_s=70)
     max_gap_s = max(later - earlier for earlier, later in pairwise(save_times))
-    check_known_bug(max_gap_s <= 5, f"no save for {max_gap_s:.1f} s")
+    assert max_gap_s <= 5
+    # The discarded result is not appended again without its receipts.
+    assert simulation.event_counts["regenerated"] == 1

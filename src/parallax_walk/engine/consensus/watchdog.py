@@ -137,11 +137,12 @@ class Watchdog:
     def _is_blocked_by_diff(self) -> bool:
         """A running author may have appended a diff in transit that it cannot deliver."""
         stalled_s = self._context.get_time() - self._replica.committed_at
-        return (
+        if stalled_s <= timeouts.UNDELIVERED_TIMEOUT_S or self.get_candidate_ballot() is not None:
+            return False
+        return self._log.has_undelivered_diff() or (
             stalled_s > timeouts.COMMIT_TIMEOUT_S
             and self._log.has_unobtainable_diff()
             and stalled_s > timeouts.COMMIT_TIMEOUT_S + 4 * self._weights.get_stall_timeout_s()
-            and self.get_candidate_ballot() is None
         )
 
     def _record_heartbeat(self, heartbeat: RecordHeartbeat) -> None:

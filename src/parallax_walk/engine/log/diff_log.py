@@ -30,7 +30,7 @@ from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.forks import is_on_line
 from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
-from parallax_walk.protocol.records import Kind, Record
+from parallax_walk.protocol.records import Kind, Record, get_quorum_size
 from parallax_walk.protocol.saves import get_diff_hash
 
 # A checkpoint is due once the diffs after the last one are this many times its size.
@@ -173,13 +173,29 @@ class DiffLog:
 
     def has_unobtainable_diff(self) -> bool:
         """Return whether no source, the author included, has delivered an uncommitted diff."""
+        return bool(self._list_unobtainable_records())
+
+    def has_undelivered_diff(self) -> bool:
+        """Return whether the acceptors that deny having such a diff leave it no quorum.
+
+        Unlike a timeout, an overload does not cause this for a diff that had its receipts.
+        """
+        for record in self._list_unobtainable_records():
+            sites = self._pool.list_lacking_sites(get_diff_hash(record) or b"")
+            count = sum(voter.site not in sites for voter in record.acceptors)
+            if count < get_quorum_size(len(record.acceptors)):
+                return True
+        return False
+
+    def _list_unobtainable_records(self) -> list[Record]:
         anchor_slot = self._replica.anchor.slot
-        return any(
-            record.slot > anchor_slot
+        return [
+            record
+            for record in self._unlogged.values()
+            if record.slot > anchor_slot
             and self.lacks_diff(record)
             and self._pool.has_failed(get_diff_hash(record) or b"")
-            for record in self._unlogged.values()
-        )
+        ]
 
     def _is_spare(self, chain: Chain) -> bool:
         """Only a voter can end a stall, and a gap between two bursts of updates is no stall."""

@@ -68,6 +68,8 @@ class _Fetch:
     asked_sites: set[int] = field(default_factory=set)
     # Whether every source has been asked once.
     has_failed: bool = False
+    # The sources whose last reply was that they lack the diff.
+    lacking_sites: set[int] = field(default_factory=set)
 
 
 class _DiffQueue:
@@ -203,6 +205,12 @@ class DiffPool:
         """Return whether no source of `require_diff` has delivered the diff."""
         return diff_hash in self._fetches and self._fetches[diff_hash].has_failed
 
+    def list_lacking_sites(self, diff_hash: bytes) -> set[int]:
+        """Return the sites that are known to lack a diff whose fetch has failed."""
+        if not self.has_failed(diff_hash):
+            return set()
+        return self._fetches[diff_hash].lacking_sites | {self._context.site}
+
     def send_diff(
         self, diff_hash: bytes, blob: bytes, priorities: Mapping[int, int], needs_receipt: bool
     ) -> list[Branch]:
@@ -278,6 +286,7 @@ class DiffPool:
         if fetch.source in context.topology.get_view().reachable:
             self._timeout_factor = min(2 * self._timeout_factor, MAX_TIMEOUT_FACTOR)
             self._max_request_count = MIN_REQUEST_COUNT
+            fetch.lacking_sites.discard(fetch.source)
         fetch.source = None
         request_count = sum(item.source is not None for item in self._fetches.values())
         if request_count >= self._max_request_count:
@@ -331,4 +340,5 @@ class DiffPool:
         fetch = self._fetches.get(message.diff_hash)
         if fetch is not None and fetch.source == origin:
             fetch.source = None
+            fetch.lacking_sites.add(origin)
             self._context.request_poll()

@@ -47,6 +47,7 @@ class DiffStager:
         self._first_sent_at = 0.0
         # Whether this diff, and the one before it, had its quorum within MAX_TRANSIT_S.
         self._is_prompt = self._was_prompt = False
+        self._was_confirmed = False
         context.network.subscribe(DiffReceipt, self._receive_receipt)
         context.network.subscribe(RelayProbe, self._receive_probe)
         context.network.subscribe(RelayReceipt, self._receive_relay_receipt)
@@ -60,6 +61,11 @@ class DiffStager:
     def is_leaving_site(self) -> bool:
         """Whether `has_left_site` is true, or is expected after one link's round trip."""
         return self._is_within_transit_time() and bool(self._sites_by_relay or self._relayed_sites)
+
+    @property
+    def is_unconfirmed(self) -> bool:
+        """Whether no quorum has ever sent receipts for the newest diff."""
+        return not self._was_confirmed
 
     def require_staged(self, diff_hash: bytes, diff: bytes) -> bool:
         """Return whether a record may name `diff`. Callers repeat the call.
@@ -127,6 +133,7 @@ class DiffStager:
         self._diff_hash, self._resend_count = diff_hash, 0
         self._first_sent_at = self._sent_at = self._context.get_time()
         self._was_prompt, self._is_prompt = self._is_prompt, False
+        self._was_confirmed = False
         self._recipients, self._receipts = set(), set()
         self._sites_by_relay, self._relayed_sites = {}, set()
         self.current_sites.clear()
@@ -186,6 +193,7 @@ class DiffStager:
             if receipt.is_current:
                 self.current_sites.add(origin)
             if self._has_quorum() != had_quorum:
+                self._was_confirmed = True
                 self._is_prompt |= self._is_within_transit_time()
                 self._context.request_poll()
 

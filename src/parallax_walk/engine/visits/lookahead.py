@@ -282,6 +282,9 @@ class Lookahead:
         elif tail.epoch > record.epoch and not is_ancestor(record, tail):
             self._proposed = None
             if get_data_position(schedule.walk, site) == visit.data_position:
+                if self.stager.is_unconfirmed:
+                    # It was appended in transit, which may be why it was discarded.
+                    visit.ready_at = math.inf
                 self._set_visit(visit)
 
     def _drop_unusable_visit(self, chain: Chain, schedule: Schedule, is_holder: bool) -> None:
