@@ -20,7 +20,8 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from benchmarks.handoff.trace_phases import get_function_name, wrap_method
+from benchmarks.handoff.trace_phases import get_function_name
+from benchmarks.handoff.trace_stalls import wrap_method
 from benchmarks.handoff.trace_token import DIRECTORY_VARIABLE, wrap_function
 from parallax_walk.node.main import run_node
 from parallax_walk.testbed.scenario import load_scenario

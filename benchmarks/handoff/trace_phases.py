@@ -10,11 +10,12 @@ Each node appends JSON lines to SITE.phases in that directory. Their `kind` is o
 - `progress`: an acceptor's newest certified and witnessed slots.
 - `job`: an acceptor's thread has finished a long job.
 - `sample`: the increase of the node's counters since the previous sample.
+
+`trace_stalls` adds further kinds.
 """
 
 import math
 import os
-import pkgutil
 import threading
 import time
 from collections import Counter
@@ -23,7 +24,8 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.handoff.trace_token import DIRECTORY_VARIABLE, wrap_function
+from benchmarks.handoff.trace_stalls import StallTracer, wrap_method
+from benchmarks.handoff.trace_token import DIRECTORY_VARIABLE
 from parallax_walk.engine.log.messages import TokenTail
 from parallax_walk.engine.messages import Propose, encode_message
 from parallax_walk.node.main import run_node
@@ -55,11 +57,6 @@ TIMED_FUNCTIONS = (
 )
 
 
-def wrap_method(name):
-    owner, _, attribute = name.rpartition(".")
-    return wrap_function(pkgutil.resolve_name("parallax_walk." + owner), attribute)
-
-
 def get_function_name(function):
     while isinstance(function, partial):
         function = function.func
@@ -83,6 +80,7 @@ class PhaseTracer:
         self._is_acceptor, self._callee_times_s, self._due_ids = False, [0.0], {}
         self._taken_slot = self._sent_slot = -1
         self._commit_wait_s, self._loop_times_s = 0.0, Counter()
+        self._stalls = StallTracer(lambda context, kind, **fields: self._add_line(kind, **fields))
         for name, phase in PHASES_BY_FUNCTION.items():
             wrap_method(name)(partial(self._enter_phase, phase))
         for name in TIMED_FUNCTIONS:
@@ -114,6 +112,7 @@ class PhaseTracer:
     def _start_engine(self, function, engine):
         self._engine = engine
         self._totals = self._read_totals()
+        self._stalls.trace_collections(engine.context)
         engine.context.host.clock.call_later(SAMPLE_INTERVAL_S, self._write_sample)
         function(engine)
 
