@@ -49,6 +49,7 @@ from parallax_walk.engine.log.walk_speed import is_fast_walk
 from parallax_walk.engine.manifests import ManifestKeeper, load_newest_manifest
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.reservations.client import Reservations
+from parallax_walk.engine.reservations.provisional import ProvisionalGuarantees
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.suspensions import MIN_TICK_DELAY_S
@@ -129,6 +130,9 @@ class SiteEngine:
             context, replica, self._surveys, self.publisher.archive, reservations.stored, rebuilder
         )
         self._link_state = link_state = LinkState(context, neighbors, replica.anchor.rank)
+        self.provisional_guarantees = ProvisionalGuarantees(
+            context, link_state, reservations.stored
+        )
         self._gossip = Gossip(context, replica, neighbors, link_state, self.manifests)
         self._ledger_sync = LedgerSync(
             context,
@@ -279,6 +283,7 @@ class SiteEngine:
         self._rebuilder.poll()
         self.publisher.poll()
         self.weights.poll()
+        self.provisional_guarantees.poll()
         self.reservations.poll()
         self._quorum_reads.poll()
         self.reads.poll()

@@ -4,7 +4,6 @@ import logging
 from collections.abc import Callable
 from functools import partial
 
-from parallax_walk.engine.reservations.messages import ProvisionalGuarantee
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError
 from parallax_walk.node.consent import Consent, Enrolment, get_manifest_guarantee
@@ -23,7 +22,6 @@ class EnrolmentBackup:
         self._consent = consent
         self._site = site
         self._store_enrolment = store_enrolment
-        self._notified_sites: frozenset[int] = frozenset()
 
     def start(self) -> None:
         self._site.reservations.poll_listeners.append(self._merge_guarantees)
@@ -42,7 +40,7 @@ class EnrolmentBackup:
             return
         elif (reading := site.reservations.read_reservation()) is None:
             # The other sites may have been restored, and await a recovery.
-            self._announce_provisional_guarantee()
+            site.provisional_guarantees.announce_guarantee(enrolment.guarantee)
             return
         elif self._may_have_lost_stricter_entry(reading):
             self._consent.is_enrolment_lost = True
@@ -57,13 +55,6 @@ class EnrolmentBackup:
             self._consent.enrolment = confirmed
             site.context.host.disk.run_io(partial(self._store_enrolment, confirmed), _log_failure)
             site.context.request_poll()
-
-    def _announce_provisional_guarantee(self) -> None:
-        context = self._site.context
-        if sites := context.topology.get_view().reachable - self._notified_sites:
-            self._notified_sites |= sites
-            message = ProvisionalGuarantee(self._consent.enrolment.guarantee)
-            context.network.multicast(sites, message)
 
     def _may_have_lost_stricter_entry(self, reading: Reading) -> bool:
         """Return whether the site may have run under a stricter manifest without a record."""

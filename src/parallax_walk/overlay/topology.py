@@ -11,6 +11,7 @@ from parallax_walk.overlay.connectivity import Connectivity
 from parallax_walk.overlay.measured_rates import MeasuredRates
 from parallax_walk.protocol.levels import LevelRange
 from parallax_walk.protocol.records import Holder, Rank, Voter
+from parallax_walk.protocol.reservations import Guarantee
 from parallax_walk.walk.link_rates import SiteEdges, find_links_with_slow_detours
 from parallax_walk.walk.view import UNSTABLE_DELAY_S, NetworkView
 
@@ -66,6 +67,8 @@ class AdvertisementExtensions(msgspec.Struct, frozen=True, omit_defaults=True):
     has_snapshots: bool = False
     # The site reports its finished visits, and forwards such reports. See walk/ready_sites.py.
     has_ready_notices: bool = False
+    # The guarantee with which this process ran before it could confirm its enrolment.
+    provisional_guarantee: Guarantee | None = None
 
 
 def decode_extensions(advertisement: Advertisement) -> AdvertisementExtensions:
@@ -101,6 +104,7 @@ class Topology:
         self._witnesses: set[int] = set()
         self._sites_without_notices: set[int] = set()
         self._congested_sites: set[int] = set()
+        self._new_guarantees: dict[int, Guarantee] = {}
         # By site, the hash of its advertisement.
         self._hashes: dict[int, int] = {}
         self._reachable_witnesses: frozenset[int] = frozenset()
@@ -143,8 +147,12 @@ class Topology:
                 self._are_sets_stale = True
         if known is None or advertisement.extensions != known.extensions:
             self._sites_without_notices.discard(site)
-            if not decode_extensions(advertisement).has_ready_notices:
+            if not (extensions := decode_extensions(advertisement)).has_ready_notices:
                 self._sites_without_notices.add(site)
+            if guarantee := extensions.provisional_guarantee:
+                self._new_guarantees[site] = guarantee.select_stricter(
+                    self._new_guarantees.get(site)
+                )
         if advertisement.is_unstable != (known is not None and known.is_unstable):
             self._stale_sites.update(advertisement.neighbors)
         old_congested = known.congested_neighbors if known else ()
@@ -190,6 +198,15 @@ class Topology:
     def has_ready_notices(self) -> bool:
         """Return whether every reachable site has that extension, which release 0.6.0 lacks."""
         return self._sites_without_notices.isdisjoint(self.get_view().reachable)
+
+    def get_sites_without_extensions(self) -> frozenset[int]:
+        """Return the reachable sites of release 0.6.0."""
+        return self.get_view().reachable & self._sites_without_notices
+
+    def pop_provisional_guarantees(self) -> dict[int, Guarantee]:
+        """Return the newly advertised ones. That of an unknown site waits for its manifest."""
+        sites = [site for site in self._new_guarantees if site < len(self._edges)]
+        return {site: self._new_guarantees.pop(site) for site in sites}
 
     def get_measured_rate(self, site: int) -> float:
         """Return the bytes per second of `site` if its links are slow, and otherwise infinity."""

@@ -16,7 +16,7 @@ class ReservationRequest(Message, frozen=True, tag=52):
 
 
 class ProvisionalGuarantee(Message, frozen=True, tag=59):
-    """Goes to all members at once, because a paused walk names no batch."""
+    """Goes to and comes from sites of release 0.6.0. Later ones advertise the guarantee."""
 
     guarantee: Guarantee
 

@@ -8,11 +8,7 @@ import msgspec
 
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.replica_view import ReplicaView
-from parallax_walk.engine.reservations.messages import (
-    ProvisionalGuarantee,
-    TableReply,
-    TableRequest,
-)
+from parallax_walk.engine.reservations.messages import TableReply, TableRequest
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.migrations.spending import load_spending_table, predates_reservations
 from parallax_walk.protocol.records import compute_hash
@@ -45,7 +41,6 @@ class StoredTable:
         self._request_count, self._gap_deadline = 0, math.inf
         self._stored_state = context.host.disk.store.read_value(RESERVATIONS_KEY)
         self._load_table()
-        context.network.subscribe(ProvisionalGuarantee, self._receive_guarantee)
         context.network.subscribe(TableRequest, self._receive_request)
         context.network.subscribe(TableReply, self._receive_reply)
 
@@ -74,6 +69,11 @@ class StoredTable:
         self.table.record_batch(batch)
         self._store_state()
         return True
+
+    def add_entries(self, entries: Mapping[str, SiteEntry]) -> None:
+        """Merge entries that belong to no batch."""
+        self._merge_entries(entries)
+        self._store_state()
 
     def record_lost_state(self) -> None:
         self.table.state.has_lost_entries = True
@@ -155,11 +155,6 @@ class StoredTable:
         )
         neighbor = neighbors[self._request_count % len(neighbors)]
         context.network.send_to_neighbors([neighbor], request)
-
-    def _receive_guarantee(self, origin: int, message: ProvisionalGuarantee) -> None:
-        entry = SiteEntry(provisional_guarantee=message.guarantee)
-        self._merge_entries({self._context.get_site_id(origin): entry})
-        self._store_state()
 
     def _receive_request(self, origin: int, request: TableRequest) -> None:
         table, state = self.table, self.table.state
