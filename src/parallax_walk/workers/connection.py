@@ -14,6 +14,7 @@ from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import WorkerError
 from parallax_walk.syscalls import create_memory_file, open_process, signal_process
+from parallax_walk.workers.hung_workers import kill_connected_worker
 from parallax_walk.workers.load_watchdog import wait_for_load_failure
 from parallax_walk.workers.messages import (
     OTHER_BYTE,
@@ -31,6 +32,8 @@ from parallax_walk.workers.messages import (
 from parallax_walk.workers.weight_buffer import WeightBuffer
 
 _READ_SIZE = 1 << 16
+# A released trainer that has not closed its connection after this time is killed.
+RELEASE_TIMEOUT_S = 2.0
 
 
 class WorkerConnection:
@@ -92,6 +95,15 @@ class WorkerConnection:
     def release_worker(self) -> None:
         """Close the connection to an idle forked trainer, and leave it to its fork server."""
         self.send(Release())
+        if self._writer is not None and self._process_descriptor is not None:
+            with contextlib.suppress(OSError):
+                descriptors = (
+                    self._writer.get_extra_info("socket").fileno(),
+                    self._process_descriptor,
+                )
+                asyncio.get_running_loop().call_later(
+                    RELEASE_TIMEOUT_S, kill_connected_worker, *map(os.dup, descriptors)
+                )
         self._process_descriptor = None
         self.close()
 

@@ -22,9 +22,12 @@ from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError, WorkerError
 from parallax_walk.syscalls import open_process
 from parallax_walk.workers.allocator import release_free_memory, zero_in_forks
+from parallax_walk.workers.hung_workers import kill_connected_peer
 from parallax_walk.workers.messages import IDLE_BYTE, TRAINER_BYTE
 
 IDLE_TIMEOUT_S = 5.0
+# A trainer that has not taken a node's connection after this time is killed, and the node retries.
+REUSE_TIMEOUT_S = 10.0
 
 
 def run_fork_server(
@@ -82,46 +85,63 @@ def _dispatch_connections(listener: socket.socket, parent: int) -> socket.socket
     """Return a node's connection in each new child, and None here once `parent` has exited."""
     # The connections of the released trainers with their deadlines, oldest first.
     idle_trainers: dict[socket.socket, float] = {}
+    # The same for those that were sent a node's connection. They close theirs when they take it.
+    reused_trainers: dict[socket.socket, float] = {}
     with selectors.PollSelector() as selector, contextlib.ExitStack() as cleanup:
 
         @cleanup.callback
         def close_connections() -> None:
-            for item in (*idle_trainers, *(key.fileobj for key in selector.get_map().values())):
+            registered = (key.fileobj for key in selector.get_map().values())
+            for item in (*idle_trainers, *reused_trainers, *registered):
                 if isinstance(item, socket.socket) and item is not listener:
                     item.close()
 
         selector.register(parent, selectors.EVENT_READ)
         selector.register(listener, selectors.EVENT_READ)
         while True:
-            for key, _ in selector.select(IDLE_TIMEOUT_S / 5 if idle_trainers else None):
+            has_deadlines = idle_trainers or reused_trainers
+            for key, _ in selector.select(IDLE_TIMEOUT_S / 5 if has_deadlines else None):
                 if not isinstance(connection := key.fileobj, socket.socket):
                     return None
                 if connection is listener:
                     selector.register(listener.accept()[0], selectors.EVENT_READ)
                     continue
                 selector.unregister(connection)
+                if reused_trainers.pop(connection, None) is not None:
+                    connection.close()
+                    continue
                 first_byte = connection.recv(1, socket.MSG_PEEK)
                 if first_byte == IDLE_BYTE:
                     idle_trainers[connection] = time.monotonic() + IDLE_TIMEOUT_S
                     continue
-                is_served = first_byte == TRAINER_BYTE and _reuse_trainer(idle_trainers, connection)
-                if first_byte and not is_served and _fork_worker():
+                if first_byte == TRAINER_BYTE and (
+                    trainer := _reuse_trainer(idle_trainers, connection)
+                ):
+                    reused_trainers[trainer] = time.monotonic() + REUSE_TIMEOUT_S
+                    selector.register(trainer, selectors.EVENT_READ)
+                elif first_byte and _fork_worker():
                     return connection
                 connection.close()
-            for trainer, deadline in list(idle_trainers.items()):
+            for trainer, deadline in (idle_trainers | reused_trainers).items():
                 if deadline < time.monotonic():
-                    del idle_trainers[trainer]
-                    trainer.close()
+                    idle_trainers.pop(trainer, None)
+                    if reused_trainers.pop(trainer, None) is not None:
+                        selector.unregister(trainer)
+                    kill_connected_peer(trainer)
 
 
-def _reuse_trainer(idle_trainers: dict[socket.socket, float], connection: socket.socket) -> bool:
-    """Pass `connection` to the newest of `idle_trainers` that still runs, or return False."""
+def _reuse_trainer(
+    idle_trainers: dict[socket.socket, float], connection: socket.socket
+) -> socket.socket | None:
+    """Pass `connection` to the newest of `idle_trainers` that still runs, and return that one."""
     while idle_trainers:
-        with idle_trainers.popitem()[0] as trainer, contextlib.suppress(OSError):
+        trainer, _ = idle_trainers.popitem()
+        with contextlib.suppress(OSError):
             trainer.recv(1)
             socket.send_fds(trainer, [TRAINER_BYTE], [connection.fileno()])
-            return True
-    return False
+            return trainer
+        trainer.close()
+    return None
 
 
 def _run_worker(
@@ -132,13 +152,14 @@ def _run_worker(
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         _discard_output()
         for index in itertools.count():
-            with connection:
-                serve_node(connection, index > 0)
-            # This unmaps the node's shared memory, and ends the trainer's threads.
-            gc.collect()
             with socket.socket(socket.AF_UNIX) as server:
-                server.connect(str(socket_path))
-                server.sendall(IDLE_BYTE)
+                # The node watches this process until its connection closes, and then the server.
+                with connection:
+                    serve_node(connection, index > 0)
+                    # This unmaps the node's shared memory, and ends the trainer's threads.
+                    gc.collect()
+                    server.connect(str(socket_path))
+                    server.sendall(IDLE_BYTE)
                 if not (descriptors := socket.recv_fds(server, 1, 1)[1]):
                     break
             connection = socket.socket(fileno=descriptors[0])
