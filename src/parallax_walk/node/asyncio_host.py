@@ -16,7 +16,11 @@ from parallax_walk.engine.compute_queue import ComputeQueue, Job, JobCallback
 from parallax_walk.engine.events import Event
 from parallax_walk.errors import ParallaxError, StorageError
 from parallax_walk.node.evaluator import WorkerEvaluator
-from parallax_walk.node.last_run_copies import check_last_run_copies, list_last_run_paths
+from parallax_walk.node.last_run_copies import (
+    check_last_run_copies,
+    list_last_run_paths,
+    list_read_only_copies,
+)
 from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
@@ -46,7 +50,10 @@ def open_store(config: NodeConfig, signed_manifest: bytes) -> StateDirectory:
         # The budget's first exchange reports a directory that cannot be used.
         with suppress(OSError):
             PrivacyBudget(Path(config.notes.privacy_budget_file)).record_missing_restore_marker()
-    store = StateDirectory(directory, config.select_retention_slots(manifest), paths)
+    read_only_paths = list_read_only_copies(config, manifest.genesis.hash)
+    store = StateDirectory(
+        directory, config.select_retention_slots(manifest), paths, read_only_paths
+    )
     try:
         check_last_run_copies(config, manifest.genesis.hash, store)
     except StorageError:

@@ -34,6 +34,19 @@ def list_last_run_paths(config: NodeConfig, genesis_hash: bytes) -> list[Path]:
     return [path, get_runtime_directory() / path.name, *usable]
 
 
+def list_read_only_copies(config: NodeConfig, genesis_hash: bytes) -> list[Path]:
+    """Return the copies on shares that are mounted and readable, but not writable."""
+    _, copy_paths = _get_paths(config, genesis_hash)
+    directory = Path(config.state_directory)
+
+    def is_read_only(copy_path: Path) -> bool:
+        with suppress(OSError):
+            return not os.access(copy_path.parent, os.W_OK) and _is_mounted(copy_path, directory)
+        return False
+
+    return [item for item in copy_paths if is_readable(item) and is_read_only(item)]
+
+
 def check_last_run_copies(config: NodeConfig, genesis_hash: bytes, store: StateDirectory) -> None:
     """Raise StorageError if only an unavailable copy could tell this reboot from a disk image."""
     _, copy_paths = _get_paths(config, genesis_hash)
@@ -60,7 +73,7 @@ def update_last_run_copies(config: NodeConfig, genesis_hash: bytes) -> Iterator[
             with suppress(OSError, msgspec.DecodeError):
                 run = read_last_run(path)
                 run = run._replace(write_count=int.from_bytes(count_path.read_bytes()[:8]))
-                if run != copied_run and _may_write_copy(copy_path, count_path):
+                if run != copied_run and _is_mounted(copy_path, count_path):
                     _store_copy(copy_path, msgspec.json.encode(run))
                     copied_run = run
 
@@ -75,9 +88,9 @@ def update_last_run_copies(config: NodeConfig, genesis_hash: bytes) -> Iterator[
             thread.join(READ_TIMEOUT_S)
 
 
-def _may_write_copy(path: Path, count_path: Path) -> bool:
+def _is_mounted(path: Path, local_path: Path) -> bool:
     """A directory without the file, on a local file system, may be a bare mount point."""
-    local_devices = {os.stat(item).st_dev for item in ("/", count_path)}
+    local_devices = {os.stat(item).st_dev for item in ("/", local_path)}
     return path.is_file() or path.parent.stat().st_dev not in local_devices
 
 

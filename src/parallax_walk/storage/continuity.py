@@ -56,9 +56,9 @@ def create_runtime_directory() -> None:
 
 
 class ContinuityMarkers:
-    def __init__(self, files: MarkerFiles, store_id: int, last_run_paths: Sequence[Path]) -> None:
+    def __init__(self, files: MarkerFiles, store_id: int, last_run_files: LastRunFiles) -> None:
         self._files = files
-        self._last_run_files = LastRunFiles(last_run_paths)
+        self._last_run_files = last_run_files
         self._mount_identity = get_mount_identity(files.directory)
         # The boot id ends the counter at a reboot even if its directory is on a disk.
         key = KERNEL_BOOT_ID_PATH.read_bytes() + bytes(files.directory.resolve())

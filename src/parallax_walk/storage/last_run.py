@@ -53,28 +53,33 @@ def read_last_run(path: Path) -> LastRun:
 
 
 class LastRunFiles:
-    """Each file holds a `LastRun`. It may lag the database, but never lead it."""
+    """Each file holds a `LastRun`. It may lag the database, but never lead it.
 
-    def __init__(self, paths: Sequence[Path]) -> None:
+    `read_only_paths` are evidence like `paths`, but a run does not depend on writing them.
+    """
+
+    def __init__(self, paths: Sequence[Path], read_only_paths: Sequence[Path] = ()) -> None:
         self.paths = [path.absolute() for path in paths]
         self._runs: dict[Path, LastRun] = {}
         self._previous_paths: set[Path] = set()
         self._skipped_paths: set[Path] = set()
-        for path in self.paths:
+        self._readable_paths = {*self.paths, *(path.absolute() for path in read_only_paths)}
+        for path in self._readable_paths:
             with suppress(FileNotFoundError, NotADirectoryError):
                 self._load_run(path)
 
     def load_previous_files(self, paths: Iterable[bytes]) -> None:
         """Also read, and later update, those `paths` of the last run that are still accessible."""
         self._previous_paths = {Path(os.fsdecode(path)) for path in paths}
-        for path in self._previous_paths - set(self.paths):
+        for path in self._previous_paths - self._readable_paths:
             with suppress(OSError):
                 if is_readable(path):
                     self._load_run(path)
 
     def is_unavailable(self, path: Path) -> bool:
         """Return whether `path` was not read, unless it is a new file in a usable directory."""
-        return path not in self._runs and (path in self._previous_paths or path not in self.paths)
+        is_new = path in self._readable_paths and path not in self._previous_paths
+        return path not in self._runs and not is_new
 
     def skip_unavailable_files(self, paths: Iterable[Path]) -> None:
         """Do not create those `paths` again, because their directory may be a bare mount point."""

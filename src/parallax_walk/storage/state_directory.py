@@ -29,6 +29,7 @@ from parallax_walk.storage.continuity import (
     create_reboot_marker,
 )
 from parallax_walk.storage.encoded_rows import EncodedRow, encode_row, parse_row
+from parallax_walk.storage.last_run import LastRunFiles
 from parallax_walk.storage.layout import decode_stored
 from parallax_walk.storage.ledger_gaps import find_gaps
 from parallax_walk.storage.marker_files import MarkerFiles
@@ -119,6 +120,7 @@ class StateDirectory:
         path: Path,
         ledger_retention_slots: int | None = None,
         last_run_paths: Sequence[Path] = (),
+        read_only_last_run_paths: Sequence[Path] = (),
     ) -> None:
         self._path = path
         self._blob_directory = path / BLOB_DIRECTORY_NAME
@@ -138,7 +140,7 @@ class StateDirectory:
                 partial_file.unlink()
             try:
                 self._blobs = BlobDirectory(self._blob_directory, self._directory_descriptor)
-                self._load_state(last_run_paths)
+                self._load_state(LastRunFiles(last_run_paths, read_only_last_run_paths))
             except BaseException:
                 os.close(self._directory_descriptor)
                 raise
@@ -297,7 +299,7 @@ class StateDirectory:
     def _raise_ledger_end(self, slot: int) -> None:
         self._database.execute("UPDATE identity SET ledger_end = max(ledger_end, ?)", (slot,))
 
-    def _load_state(self, last_run_paths: Sequence[Path]) -> None:
+    def _load_state(self, last_run_files: LastRunFiles) -> None:
         path = self._path / DATABASE_NAME
         # SQLite reports some failed reads as damage, so only a repeated finding counts.
         cause = _find_damage(path) and _find_damage(path)
@@ -310,7 +312,7 @@ class StateDirectory:
         if lacks_writes:
             self.store_id = secrets.randbits(53)
         self._marker_files = MarkerFiles(path, count_path, self._blob_directory)
-        self._markers = ContinuityMarkers(self._marker_files, self.store_id, last_run_paths)
+        self._markers = ContinuityMarkers(self._marker_files, self.store_id, last_run_files)
         if self.read_value(layout.ACCEPTOR_KEY) is None and (
             state := salvage.salvage_state(self._path, damaged_path)
         ):
