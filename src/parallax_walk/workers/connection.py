@@ -97,12 +97,11 @@ class WorkerConnection:
         self.send(Release())
         if self._writer is not None and self._process_descriptor is not None:
             with contextlib.suppress(OSError):
-                descriptors = (
-                    self._writer.get_extra_info("socket").fileno(),
-                    self._process_descriptor,
-                )
                 asyncio.get_running_loop().call_later(
-                    RELEASE_TIMEOUT_S, kill_connected_worker, *map(os.dup, descriptors)
+                    RELEASE_TIMEOUT_S,
+                    kill_connected_worker,
+                    os.dup(self._writer.get_extra_info("socket").fileno()),
+                    os.dup(self._process_descriptor),
                 )
         self._process_descriptor = None
         self.close()
