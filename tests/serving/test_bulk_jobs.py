@@ -16,11 +16,12 @@ from urllib3.exceptions import ProtocolError
 from parallax_walk.cli.app import app
 from parallax_walk.errors import ConfigurationError, ReadRefusedError, WorkerError
 from parallax_walk.serving import admission, bulk_jobs, waiting_requests
+from parallax_walk.serving import transport as transport_module
 from parallax_walk.serving.admission import AdmissionControl
 from parallax_walk.serving.bulk_jobs import BulkJob, Prompt, RequestWindow, read_prompts
 from parallax_walk.serving.client import Answer, Client
 from parallax_walk.serving.responses import ApiError
-from parallax_walk.serving.transport import Transport
+from parallax_walk.serving.transport import SiteError, Transport
 from parallax_walk.serving.waiting_requests import WaitingRequests
 from tests.serving.fakes import API_KEYS, FakeBackend, create_weights, wait_until
 
@@ -262,6 +263,30 @@ def test_job_waits_for_a_site_that_is_down_if_the_other_cannot_answer(
     result = run_job(server, tmp_path, "--url", other_server.url, "--max-tokens", "16")
     assert [row.get("text") for row in read_rows(tmp_path)] == ["10:a", "10:b"]
     assert (result.exit_code, failures) == (0, [])
+
+
+@pytest.mark.parametrize("status", [401, 404, 408])
+def test_refusal_by_the_only_site_with_a_sufficient_limit_is_no_error_of_the_row(
+    start_server, tmp_path, monkeypatch, status
+):
+    monkeypatch.setattr(transport_module, "RETRY_INTERVAL_S", 0)
+    server, limited_server = start_server(), start_server(max_completion_tokens=8)
+    send_request, failures = Transport.send_request, [SiteError("refused", status)]
+
+    def send_after_refusal(transport, url, body=None, *arguments, **options):
+        if url.startswith(f"{server.url}/") and b'"b"' in (body or b"") and failures:
+            raise failures.pop()
+        return send_request(transport, url, body, *arguments, **options)
+
+    monkeypatch.setattr(Transport, "send_request", send_after_refusal)
+    (tmp_path / "in.txt").write_text("a\nb\n")
+    options = "--url", limited_server.url, "--max-tokens", "16"
+    # The node answers 408 if the network stalls within a request.
+    if status != 408:
+        with pytest.raises(SiteError, match="refused"):
+            run_job(server, tmp_path, *options)
+    assert run_job(server, tmp_path, *options).exit_code == 0
+    assert [row.get("text") for row in read_rows(tmp_path)] == ["10:a", "10:b"]
 
 
 @pytest.mark.parametrize(

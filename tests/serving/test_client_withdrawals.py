@@ -6,14 +6,20 @@ import sqlite3
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from parallax_walk.adapter.identity import compute_values_hash
+from parallax_walk.adapter.weights import Weights
 from parallax_walk.cli.app import app
+from parallax_walk.config.governance import VersionOrder
+from parallax_walk.config.keys import encode_certificate
 from parallax_walk.errors import ParallaxError, ReadRefusedError
 from parallax_walk.serving import client as client_module
+from parallax_walk.serving import version_routes
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.step_store import StepStore
-from tests.serving.fakes import FakeBackend, withdraw_version
+from tests.serving.fakes import CA_CERTIFICATE, FakeBackend, withdraw_version
 
 REASON = "Wrong doses"
 
@@ -123,3 +129,32 @@ def test_file_of_release_0_6_0_keeps_its_step(tmp_path):
     store.record_withdrawals([5, 6])
     assert (store.read_step(), store.read_withdrawals()) == (7, {5: REASON, 6: "", "12": ""})
     assert StepStore(tmp_path, "b").read_withdrawals() == {}
+
+
+def test_verify_fails_if_any_site_reports_or_has_reported_the_withdrawal(sites, tmp_path):
+    informed, cut_off = sites
+    (tmp_path / "ca.crt").write_bytes(encode_certificate(CA_CERTIFICATE))
+    command = (
+        "verify",
+        Client(cut_off.url).export_version(tmp_path, 10),
+        "--ca",
+        tmp_path / "ca.crt",
+    )
+    assert run_command([cut_off], *command).exit_code == 0
+    for servers in ([cut_off, informed], [cut_off]):
+        with pytest.raises(ParallaxError, match="has withdrawn the weights"):
+            run_command(servers, *command)
+
+
+def test_withdrawn_import_of_the_base_model_leaves_the_base_model(
+    start_server, tmp_path, monkeypatch
+):
+    backend = FakeBackend([0, 10])
+    # The grid of a walk is no float32, so an import has another hash.
+    backend.weights[0] = base = Weights(backend.weights[0].values, 0.001)
+    monkeypatch.setattr(version_routes, "list_base_hashes", lambda _: [base.weights_hash])
+    order = VersionOrder(5, compute_values_hash(base))
+    backend.manifest = replace(backend.manifest, withdrawn_versions=(order,))
+    client = Client(start_server(backend).url)
+    assert order.weights_hash.hex() in client.fetch_withdrawals()
+    assert client.export_version(tmp_path, 0).is_dir() and client.complete("a", step=0).step == 0

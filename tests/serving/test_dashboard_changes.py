@@ -8,12 +8,14 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from parallax_walk.admin.runs import order_run
+from parallax_walk.config.api_config import OidcConfig
 from parallax_walk.errors import ReadRefusedError
 from parallax_walk.evaluation.local_types import LocalMetric, LocalScores
 from parallax_walk.protocol.records import Kind
 from parallax_walk.protocol.versions import RunStart
 from tests.serving.fakes import API_KEYS, MODEL, FakeBackend, withdraw_version
 from tests.serving.test_dashboard import create_summarizer
+from tests.serving.test_oidc import Issuer
 
 
 class SecondRunBackend(FakeBackend):
@@ -148,3 +150,15 @@ def test_next_user_sees_nothing_of_the_last_one(start_server, page, prompt):
     expect(page.locator("#prompt")).to_have_value("")
     expect(page.locator("#answer")).to_be_empty()
     expect(page.locator("#cancel")).to_be_hidden()
+
+
+def test_asks_again_after_a_token_without_a_role(start_server, page):
+    with Issuer() as issuer:
+        page.goto(start_server(keys=API_KEYS, oidc=OidcConfig(issuer.url, "parallax")).url)
+        page.fill("#api-key", issuer.create_token(roles=[]))
+        page.click("#login button")
+        expect(page.locator("#login-error")).to_contain_text("none of this site's roles")
+        issuer.shutdown()
+    page.fill("#api-key", "analyst-key")
+    page.click("#login button")
+    expect(page.locator("#prompt")).to_be_focused()

@@ -191,3 +191,45 @@ def test_command_prints_a_line_for_a_withdrawal_also_after_its_restart(start_ser
                 assert not os.path.lexists(tmp_path / "latest")
             finally:
                 process.kill()
+
+
+def test_restart_without_a_site_does_not_load_a_withdrawn_version(start_server, tmp_path, vllm):
+    server, directory = start_server(), tmp_path / "adapters"
+    engine = VllmServer(vllm.url, "vllm-key", directory)
+    # The directory of a plain export outlives its withdrawal.
+    Client(server.url).export_version(directory)
+    with open_follower(Client(server.url), directory, 9, vllm=engine) as follower:
+        assert poll_sites(follower) == [10] and list(vllm.adapters) == ["parallax@10"]
+        withdraw_version(server.backend, 10)
+        poll_sites(follower)
+    server.close()
+    client = Client(server.url, state_directory=tmp_path / "other user", retry_timeout_s=0)
+    with open_follower(client, directory, 9, vllm=engine) as follower, pytest.raises(ParallaxError):
+        poll_sites(follower)
+    assert not vllm.adapters
+
+
+def test_restart_without_a_site_reads_the_users_withdrawals(start_server, tmp_path, vllm):
+    server, engine = start_server(), VllmServer(vllm.url, "vllm-key", tmp_path)
+    with open_follower(Client(server.url), tmp_path, 9, vllm=engine) as follower:
+        assert poll_sites(follower) == [10]
+    withdraw_version(server.backend, 10)
+    assert Client(server.url).list_versions() == []
+    server.close()
+    client = Client(server.url, retry_timeout_s=0)
+    with open_follower(client, tmp_path, 9, vllm=engine) as follower, pytest.raises(ParallaxError):
+        poll_sites(follower)
+    assert not vllm.adapters and list_steps(tmp_path) == []
+
+
+def test_withdrawal_takes_effect_while_the_users_store_is_damaged(start_server, tmp_path, vllm):
+    server, directory = start_server(), tmp_path / "adapters"
+    client = Client(server.url, state_directory=tmp_path)
+    engine = VllmServer(vllm.url, "vllm-key", directory)
+    with open_follower(client, directory, 9, vllm=engine) as follower:
+        assert poll_sites(follower) == [10]
+        (tmp_path / "min-step.db").write_bytes(b"x" * 4096)
+        withdraw_version(server.backend, 10)
+        with pytest.raises(ParallaxError, match=r"cannot use .*min-step"):
+            poll_sites(follower)
+    assert not vllm.adapters and list_steps(directory) == []

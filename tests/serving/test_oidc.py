@@ -159,6 +159,15 @@ def test_keys_rotate_and_outlast_an_outage(start_server, issuer, monkeypatch):
     assert [get_status(server, token) for token in (new, "analyst-key")] == [503, 200]
 
 
+@pytest.mark.parametrize("key_id", ["first", None])
+def test_key_is_replaced_without_a_new_id(start_server, issuer, key_id):
+    server = start_server(oidc=OidcConfig(issuer.url, "parallax"))
+    old, new = (issuer.create_token(key, key_id) for key in (RSA_KEY, OTHER_RSA_KEY))
+    assert get_status(server, old) == 200
+    issuer.keys["first"] = OTHER_RSA_KEY
+    assert [get_status(server, token) for token in (new, old)] == [200, 401]
+
+
 def test_old_failure_does_not_admit_a_removed_key(start_server, issuer, monkeypatch):
     clock = SimpleNamespace(now=0.0)
     monkeypatch.setattr(oidc, "time", SimpleNamespace(monotonic=lambda: clock.now))

@@ -34,7 +34,7 @@ def verify_directory(
     card = verify_export(directory, ca_path)
     if urls:
         with options.create_client(urls, api_key, ca_file) as client:
-            _check_not_withdrawn(client, card)
+            _check_not_withdrawn(client, card, directory)
     other_names = {path.name for path in directory.iterdir()} - {*card.files, PROVENANCE_FILE_NAME}
     if other_names:
         message = f"warning: the signature does not cover {', '.join(sorted(other_names))}"
@@ -47,10 +47,10 @@ def verify_directory(
         options.print_table([*rows, *list_facts(card)])
 
 
-def _check_not_withdrawn(client: "Client", card: "ModelCard") -> None:
+def _check_not_withdrawn(client: "Client", card: "ModelCard", directory: Path) -> None:
+    from parallax_walk.serving.client import read_weights_hashes
+
     if client.get_genesis_hash() != card.genesis_hash:
         raise ConfigurationError(f"the node at --url is not of the consortium {card.consortium}")
-    versions = client.fetch_versions(card.step)
-    has_withdrawn_hash = {card.weights_hash, card.values_hash} & {*versions.withdrawn_hashes}
-    if has_withdrawn_hash or card.step in versions.withdrawn_steps:
+    if client.fetch_withdrawals() & {card.step, *read_weights_hashes(directory)}:
         raise ConfigurationError(f"the authority has withdrawn the weights of step {card.step}")

@@ -59,6 +59,8 @@ MAX_READ_ATTEMPTS = 3
 # The site that answers may be cut off, so reads also ask the other sites for their withdrawals.
 WITHDRAWAL_POLL_INTERVAL_S = 5.0
 WITHDRAWAL_POLL_TIMEOUT_S = 1.0
+# `fetch_withdrawals` waits this long for each site, once another has answered.
+WITHDRAWAL_FETCH_TIMEOUT_S = 10.0
 
 
 @dataclass(frozen=True)
@@ -105,6 +107,7 @@ class SiteVersions(NamedTuple):
 class CardFields(msgspec.Struct):
     weights_hash: str
     values_hash: str | None = None
+    is_base_model: bool = False
 
 
 class ProvenanceBody(msgspec.Struct):
@@ -228,8 +231,20 @@ class Client:
         """Send the next request to `url` first, which must be one that a poller has returned."""
         self._transport.prefer_site(url)
 
-    def get_step_store(self) -> StepStore:
-        return StepStore(self._state_directory, self.get_genesis_hash())
+    def get_step_store(self, genesis_hash: str | None = None) -> StepStore:
+        """Without `genesis_hash`, a site must answer once."""
+        return StepStore(self._state_directory, genesis_hash or self.get_genesis_hash())
+
+    def fetch_withdrawals(self) -> set[int | str]:
+        """Return the withdrawn steps and hashes that any site reports now, or has reported."""
+        fetch = partial(self._request_versions, genesis_hash=self.get_genesis_hash())
+        lists = SitePoller(self._transport, fetch, WITHDRAWAL_FETCH_TIMEOUT_S).fetch_results()
+        withdrawals: set[int | str] = set()
+        for versions in lists.values():
+            withdrawals.update(versions.withdrawn_steps, versions.withdrawn_hashes)
+        with suppress(StorageError):
+            withdrawals.update(self.get_step_store().read_withdrawals())
+        return withdrawals
 
     def fetch_versions(self, min_step: int) -> VersionsBody:
         """Ask the first site that has reached `min_step`, or else the least behind."""
@@ -567,6 +582,9 @@ def read_weights_hashes(directory: Path) -> set[str]:
         card = decode_json((directory / PROVENANCE_FILE_NAME).read_bytes(), ProvenanceBody).card
     except (OSError, SiteError):
         return set()
+    # An import of the base model can be withdrawn, which does not withdraw the base model.
+    if card.is_base_model:
+        return {card.weights_hash}
     return {card.weights_hash, card.values_hash or card.weights_hash}
 
 

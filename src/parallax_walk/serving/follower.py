@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from parallax_walk.errors import ConfigurationError, ParallaxError
+from parallax_walk.errors import ConfigurationError, ParallaxError, StorageError
 from parallax_walk.serving.client import Client, SiteVersions, read_weights_hashes
 from parallax_walk.serving.durable_files import (
     WORK_DIRECTORY_NAME,
@@ -39,6 +39,8 @@ class FollowerState(msgspec.Struct):
     # The steps whose directories the follower created, and may therefore delete.
     created_steps: set[int] = set()
     run: int | None = 1
+    # Those of `created_steps` and `last_step` that are withdrawn. A restart needs no site for them.
+    withdrawn_steps: set[int] = set()
 
 
 class Follower:
@@ -75,26 +77,22 @@ class Follower:
                 self._state = msgspec.json.decode(self._state_path.read_bytes(), type=FollowerState)
             except msgspec.DecodeError as error:
                 raise ConfigurationError(f"{self._state_path} is damaged: {error}") from None
+        self._withdrawn_steps |= self._state.withdrawn_steps
 
     def deliver_versions(self) -> Iterator[int]:
         """Yield each new step once `latest` names it. A first run starts at the newest version.
 
         Delivery starts only once a site has the highest step that the user has seen.
         """
-        state, genesis_hash = self._state, self._client.get_genesis_hash()
-        if state.genesis_hash not in ("", genesis_hash):
-            raise ConfigurationError(
-                f"{self._directory} follows the consortium with genesis {state.genesis_hash}; "
-                "choose another output directory"
-            )
-        state.genesis_hash = genesis_hash
-        min_step = 0 if self._has_reached_min_step else self._client.get_step_store().read_step()
         sites: dict[str, SiteVersions] = {}
         try:
+            self._check_consortium()
             sites = self._poller.fetch_results()
         finally:
             # During an outage, another of the user's processes may learn of a withdrawal.
-            self._update_withdrawals(sites)
+            if self._state.genesis_hash:
+                self._update_withdrawals(sites)
+        min_step = 0 if self._has_reached_min_step else self._client.get_step_store().read_step()
         if self._list_removed_steps() - self._reported_steps:
             # A download can take long, and can fail. The caller's own call reports any error.
             with suppress(ParallaxError, OSError):
@@ -133,13 +131,22 @@ class Follower:
     def _poller(self) -> SitePoller[SiteVersions]:
         return self._client.create_version_poller(SITE_POLL_TIMEOUT_S)
 
+    def _check_consortium(self) -> None:
+        state, genesis_hash = self._state, self._client.get_genesis_hash()
+        if state.genesis_hash not in ("", genesis_hash):
+            raise ConfigurationError(
+                f"{self._directory} follows the consortium with genesis {state.genesis_hash}; "
+                "choose another output directory"
+            )
+        state.genesis_hash = genesis_hash
+
     def _list_removed_steps(self) -> set[int]:
         """Return the withdrawn steps that a serving engine may have loaded from the directory."""
         return {*self._state.created_steps, self._state.last_step} & self._withdrawn_steps
 
     def _update_withdrawals(self, sites: dict[str, SiteVersions]) -> None:
         """A rollback repeats weights under a step that the sites may no longer know."""
-        state, store = self._state, self._client.get_step_store()
+        state, store = self._state, self._client.get_step_store(self._state.genesis_hash)
         self._local_hashes = {
             step: self._local_hashes.get(step)
             or read_weights_hashes(self._directory / format_adapter_name(step))
@@ -149,7 +156,10 @@ class Follower:
         listed_hashes = {item.step: {item.weights_hash} for body in lists for item in body.data}
         known = [*self._local_hashes.items(), *(self._listed_hashes | listed_hashes).items()]
         self._listed_hashes = listed_hashes or self._listed_hashes
-        withdrawn = set(store.read_withdrawals())
+        withdrawn: set[int | str] = set()
+        # The sites' lists must take effect without the store. Writing to it reports its failure.
+        with suppress(StorageError):
+            withdrawn.update(store.read_withdrawals())
         for body in lists:
             withdrawn.update(body.withdrawn_steps, body.withdrawn_hashes)
         # Release 0.6.0 names no hashes.
@@ -162,6 +172,8 @@ class Follower:
             if step > state.last_step and format_adapter_name(step) == latest_name:
                 state.last_step = step
                 self._store_state()
+        if self._list_removed_steps() - state.withdrawn_steps:
+            self._store_state()
         store.record_withdrawals(withdrawn)
 
     def _deliver_listed_versions(
@@ -265,7 +277,10 @@ class Follower:
         self._store_state()
 
     def _store_state(self) -> None:
-        replace_file(self._state_path, msgspec.json.encode(self._state))
+        steps = self._list_removed_steps()
+        state = msgspec.structs.replace(self._state, withdrawn_steps=steps)
+        replace_file(self._state_path, msgspec.json.encode(state))
+        self._state.withdrawn_steps = steps
 
 
 def _apply_to_each(function: Callable[[Any], object], items: Iterable[object]) -> None:

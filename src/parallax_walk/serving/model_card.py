@@ -52,6 +52,8 @@ class ModelCard(msgspec.Struct, frozen=True):
     run: int | None = 1
     # The `weights_hash` that an import of this export has. Release 0.6.0 wrote none.
     values_hash: str | None = None
+    # Whether this is the untrained adapter of its run.
+    is_base_model: bool = False
 
 
 class SiteCredentials(NamedTuple):

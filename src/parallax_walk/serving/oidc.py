@@ -30,7 +30,7 @@ ALGORITHMS = [
 CLOCK_SKEW_S = 60
 FETCH_TIMEOUT_S = 5.0
 MAX_DOCUMENT_BYTES = 1 << 20
-# Tokens with unknown key ids cause at most one fetch in this time.
+# Tokens that no known key has signed cause at most one fetch in this time.
 MIN_FETCH_INTERVAL_S = 2.0
 REFRESH_INTERVAL_S = 300.0
 # While the issuer is unreachable, its keys stay in use until they are this old.
@@ -136,7 +136,15 @@ class TokenVerifier:
             algorithm, key_id = header.get("alg"), header.get("kid")
             if algorithm not in ALGORITHMS:
                 raise jwt.InvalidAlgorithmError("its algorithm is not asymmetric")
-            claims = self._decode_token(token, algorithm, await self._get_keys(key_id))
+            received_at = time.monotonic()
+            try:
+                claims = self._decode_token(token, algorithm, await self._get_keys(key_id))
+            except _WRONG_KEY_ERRORS:
+                if self._attempt_time >= received_at:
+                    raise
+                # An issuer can replace a key without a new id.
+                keys = await self._get_keys(key_id, needs_refresh=True)
+                claims = self._decode_token(token, algorithm, keys)
             expires_at = datetime.fromtimestamp(claims["exp"], UTC)
         except (
             jwt.PyJWTError,
@@ -176,11 +184,11 @@ class TokenVerifier:
                 error = key_error
         raise error
 
-    async def _get_keys(self, key_id: str | None) -> list[SigningKey]:
+    async def _get_keys(self, key_id: str | None, needs_refresh: bool = False) -> list[SigningKey]:
         now = time.monotonic()
         age_s = now - self._success_time
         is_usable = bool(self._find_keys(key_id)) and age_s <= MAX_KEY_AGE_S
-        if age_s > REFRESH_INTERVAL_S or not is_usable:
+        if needs_refresh or age_s > REFRESH_INTERVAL_S or not is_usable:
             if self._fetch is None or self._fetch.done():
                 self._fetch = asyncio.create_task(self._fetch_keys())
             # Only an issuer that was down a moment ago delays no token with a known key.

@@ -21,7 +21,7 @@ Result = TypeVar("Result")
 CONNECT_TIMEOUT_S = 3.0
 MAX_POOL_SIZE = 256
 RETRY_INTERVAL_S = 1.0
-RETRYABLE_STATUSES = (429, 503)
+RETRYABLE_STATUSES = (408, 429, 503)
 # A request leaves a site that has answered no poll for this long, if another site answers.
 SILENCE_TIMEOUT_S = 15.0
 SILENCE_CHECK_INTERVAL_S = 1.0
@@ -252,9 +252,10 @@ def combine_failures(failures: Mapping[str, BaseException]) -> ParallaxError:
     for error in errors:
         if error.status is None or error.status >= 500:
             return SiteError(summary, error.status)
-    if any(error.exceeds_site_limit for error in errors):
-        return ConfigurationError(summary)
-    return SiteError(summary, errors[-1].status)
+    # A site that has refused the key or lacks the version may have a higher limit.
+    if other_errors := [error for error in errors if not error.exceeds_site_limit]:
+        return SiteError(summary, other_errors[-1].status)
+    return ConfigurationError(summary)
 
 
 class _Poll(NamedTuple):

@@ -86,7 +86,7 @@ function showPage(hasNewHistory) {
 }
 
 // The next user may be another one, so a reload discards all that the page holds.
-function askForKey() {
+function askForKey(error) {
   if (statusPoll.value || historyPoll.value) {
     getElement("prompt-form").reset();
     location.reload();
@@ -94,7 +94,7 @@ function askForKey() {
   }
   getElement("login").hidden = false;
   getElement("api-key").focus();
-  setText(getElement("login-error"), hasApiKey() ? "The key is unknown." : "");
+  setText(getElement("login-error"), !hasApiKey() ? "" : error.status === 401 ? "The key is unknown." : `The key is refused: ${error.message}.`);
 }
 
 async function runPoll(poll) {
@@ -103,8 +103,10 @@ async function runPoll(poll) {
     try {
       Object.assign(poll, { value: await poll.fetchValue(), receivedTime: Date.now(), error: null });
     } catch (error) {
-      poll.error = error.status === 401 ? null : error;
-      if (error.status === 401) askForKey();
+      // Every role may read the status.
+      const needsKey = error.status === 401 || (poll === statusPoll && error.code === "role_required");
+      poll.error = needsKey ? null : error;
+      if (needsKey) askForKey(error);
     }
     poll.isRunning = false;
   }
