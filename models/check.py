@@ -37,6 +37,7 @@ class WitnessesSize(NamedTuple):
     change_count: int = 0
     changed_count: int = 1
     quorum_size: int = 0
+    counts_rejoined: int = 0
 
 
 class DiffLogSize(NamedTuple):

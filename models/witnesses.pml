@@ -16,6 +16,7 @@
  *   ROLLBACK_COUNT  disks that are rolled back unnoticed, each any number of times
  *   CHANGE_COUNT    manifests after the first, at most 2
  *   CHANGED_COUNT   members that each of those manifests removes, and adds
+ *   COUNTS_REJOINED 1 if WITNESS_COUNT rejoined processes suffice once every member has promised
  *
  * A message that was sent stays deliverable forever and need never be delivered. That covers loss,
  * delay, partitions, absent members and reboots.
@@ -39,6 +40,7 @@ byte final_record;
 byte promised[SITE_COUNT];
 byte stored[SITE_COUNT];
 bool has_lost_state[SITE_COUNT];
+bool has_rejoined[SITE_COUNT] = COUNTS_REJOINED;    /* of its process */
 /* What each site has sent: bit sets of records, of ballots and of ballots. */
 byte acknowledgments[SITE_COUNT];
 byte promises[SITE_COUNT];
@@ -53,6 +55,7 @@ mtype = { PROMISING, ANSWERING, OPEN };
 mtype phase[BALLOT_COUNT + 1] = PROMISING;
 byte head[BALLOT_COUNT + 1];
 byte inherited[BALLOT_COUNT + 1];    /* the lists of the record that the replacement extended */
+bool needs_rejoined[BALLOT_COUNT + 1];
 
 /* Zero between atomic steps. */
 byte site, number, parent_record;
@@ -61,7 +64,7 @@ bool has_threshold;
 hidden int i, j, swapped, site_count;
 
 #define get_sort_key(s) (committees[s] << 27 | memberships[s] << 24 | \
-    is_rolled_back[s] << 23 | has_lost_state[s] << 22 | \
+    is_rolled_back[s] << 23 | has_lost_state[s] << 22 | has_rejoined[s] << 19 | \
     promised[s] << 20 | stored[s] << 16 | acknowledgments[s] << 8 | promises[s] << 4 | answers[s])
 #define swap_adjacent(array) swapped = array[j]; array[j] = array[j - 1]; array[j - 1] = swapped
 
@@ -74,6 +77,7 @@ inline sort_sites() {
             swap_adjacent(committees); swap_adjacent(memberships); swap_adjacent(is_rolled_back);
             swap_adjacent(has_lost_state); swap_adjacent(promised); swap_adjacent(stored);
             swap_adjacent(acknowledgments); swap_adjacent(promises); swap_adjacent(answers);
+            swap_adjacent(has_rejoined);
             j--
         :: else -> break
         od
@@ -155,6 +159,8 @@ inline acknowledge_round(s, record) {
     skip
 }
 
+#define needs_rejoin(s) (has_lost_state[s] || has_rejoined[s] != COUNTS_REJOINED)
+
 inline rejoin_site(s, b) {
     store_record(s, head[b]);
     has_lost_state[s] = false
@@ -176,7 +182,7 @@ inline run_fresh_round(s, b) {
         /* So it is enough that a replacement waits out the leases that were requested before it. */
         assert(ballot[final_record] <= b);
         if
-        :: has_lost_state[s] -> rejoin_site(s, b)
+        :: needs_rejoin(s) -> rejoin_site(s, b); has_rejoined[s] = COUNTS_REJOINED
         :: else
         fi
     :: else
@@ -198,7 +204,8 @@ inline ask_acceptors(s, b) {
     fi
 }
 
-#define may_promise(s, b) (phase[b] == PROMISING && promised[s] <= b && is_counted(s))
+#define may_promise(s, b) \
+    (phase[b] == PROMISING && promised[s] <= b && (is_counted(s) || COUNTS_REJOINED))
 
 inline promise_ballot(s, b) {
     promised[s] = b;
@@ -210,7 +217,21 @@ inline promise_ballot(s, b) {
  * promises were then on disk at one moment. Without wipes, the first pass changes nothing.
  */
 #define may_answer(s, b) (phase[b] == ANSWERING && promised[s] <= b && is_counted(s) && \
-    (has_bit(promises[s], b) || !WIPE_COUNT))
+    (has_bit(promises[s], b) || !WIPE_COUNT) && (has_rejoined[s] || !needs_rejoined[b]))
+
+/* Some member coordinates each open round, and its promise has ended that round. */
+inline require_rejoined(b) {
+    count_sites(1, has_bit(promises[i], b), MEMBER_COUNT);
+    needs_rejoined[b] = has_threshold;
+    for (i : 0 .. SITE_COUNT - 1) {
+        for (j : 1 .. RECORD_COUNT) {
+            acknowledgments[i] = acknowledgments[i] & ~((has_threshold && ballot[j] < b) << j)
+        }
+    };
+    skip
+}
+
+#define get_answer_count(b) (needs_rejoined[b] -> WITNESS_COUNT : ANSWER_COUNT)
 
 /* A process that starts after the second pass has begun may have forgotten a higher promise. */
 inline name_committee(b) {
@@ -232,7 +253,7 @@ inline answer_candidate(s, b) {
     (parent <= record_count && ballot[parent] < b && get_rank(parent) >= get_rank(head[b]))
 
 inline replace_committee(b, parent) {
-    count_sites(lists[parent], has_bit(answers[i], b), ANSWER_COUNT);
+    count_sites(lists[parent], has_bit(answers[i], b), get_answer_count(b));
     if
     :: has_threshold ->
         head[b] = parent;
@@ -254,6 +275,7 @@ inline reset_disk(s, is_noticed) {
     stored[s] = 0;
     promises[s] = 0;
     committees[s] = 0;
+    has_rejoined[s] = false;
     has_lost_state[s] = is_noticed
 }
 
@@ -269,7 +291,7 @@ inline run_site() {
        :: d_step { may_promise(site, number) -> promise_ballot(site, number) }
        :: d_step { may_answer(site, number) -> answer_candidate(site, number) }
        :: d_step {
-           phase[number] == OPEN && (has_lost_state[site] || !site) -> run_fresh_round(site, number)
+           phase[number] == OPEN && (needs_rejoin(site) || !site) -> run_fresh_round(site, number)
           }
        :: d_step { phase[number] == OPEN && QUORUM_SIZE -> ask_acceptors(site, number) }
        :: else
@@ -288,6 +310,10 @@ inline run_ballot() {
     select(number : 0 .. BALLOT_COUNT);
     if
     :: d_step { phase[number] == PROMISING -> phase[number] = ANSWERING; name_committee(number) }
+    :: d_step {
+        COUNTS_REJOINED && phase[number] == PROMISING ->
+        phase[number] = ANSWERING; require_rejoined(number)
+       }
     :: phase[number] == ANSWERING ->
        select(parent_record : 0 .. RECORD_COUNT);
        if

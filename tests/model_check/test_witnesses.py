@@ -9,11 +9,12 @@ TWO_BALLOTS = WitnessesSize(record_count=3, ballot_count=2)
 WIPE = WitnessesSize(wipe_count=1)
 ROLLBACK = WitnessesSize(5, 3, 4, record_count=2, rollback_count=1)
 SMALL = WIPE._replace(record_count=2, ballot_count=2, quorum_size=2)
+REJOINED = WitnessesSize(3, 2, 3, record_count=2, wipe_count=1, rollback_count=1, counts_rejoined=1)
 # Two lists without a common member.
 CHANGE = WitnessesSize(1, 1, 1, record_count=4, ballot_count=2, change_count=1)
 
 ROUND = "count_sites(lists[record], has_bit(acknowledgments[i], record), WITNESS_COUNT)"
-ANSWERS = "count_sites(lists[parent], has_bit(answers[i], b), ANSWER_COUNT)"
+ANSWERS = "count_sites(lists[parent], has_bit(answers[i], b), get_answer_count(b))"
 NEW_RECORD = ":: d_step { append_record(b, lists[head[b]]) }"
 WIPE_STEP = ":: d_step { wipe_count < WIPE_COUNT"
 
@@ -21,7 +22,7 @@ WIPE_STEP = ":: d_step { wipe_count < WIPE_COUNT"
 MUTANTS = {
     "sealed_disks_of_a_majority_suffice": (
         ROLLBACK,
-        {ANSWERS: ANSWERS.replace("ANSWER_COUNT", "WITNESS_COUNT")},
+        {ANSWERS: ANSWERS.replace("get_answer_count(b)", "WITNESS_COUNT")},
     ),
     "majority_witnesses_from_memory": (
         ONE_BALLOT,
@@ -66,6 +67,18 @@ MUTANTS = {
     ),
     "parent_older_than_an_answer": (ONE_BALLOT, {" && get_rank(parent) >= get_rank(head[b])": ""}),
     "promises_collected_in_one_pass": (WIPE, {"(has_bit(promises[s], b) || !WIPE_COUNT)": "true"}),
+    "majority_that_has_not_rejoined": (
+        REJOINED,
+        {"(has_rejoined[s] || !needs_rejoined[b])": "true"},
+    ),
+    "rejoined_majority_beside_absent_members": (
+        REJOINED,
+        {"has_bit(promises[i], b), MEMBER_COUNT)": "has_bit(promises[i], b), WITNESS_COUNT)"},
+    ),
+    "round_outlasts_the_promise_of_its_coordinator": (
+        REJOINED,
+        {"(has_threshold && ballot[j] < b)": "0"},
+    ),
     "round_in_the_new_list_only": (
         CHANGE,
         {ROUND: ROUND.replace("lists[record]", "get_newest_list(lists[record])")},
@@ -100,7 +113,9 @@ MUTANTS = {
 }
 
 
-@pytest.mark.parametrize("size", [ONE_BALLOT, TWO_BALLOTS, WIPE, SMALL, ROLLBACK, CHANGE], ids=str)
+@pytest.mark.parametrize(
+    "size", [ONE_BALLOT, TWO_BALLOTS, WIPE, SMALL, ROLLBACK, REJOINED, CHANGE], ids=str
+)
 def test_model_has_no_violation(size):
     result = check_model(read_model(size), size, memory_limit_mb=512)
     assert result.violation is None

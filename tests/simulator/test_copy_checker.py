@@ -136,7 +136,7 @@ def test_sweeps_have_many_schedules_in_the_default_mode():
 
 @pytest.mark.parametrize("seed", range(6))
 def test_loss_of_backups_and_then_of_the_log_loses_no_save(seed):
-    """Without the log, 21 members need a recovery and 24 can replace the acceptors."""
+    """Without the log, 24 members have a replacement quorum, and 21 only a rejoined majority."""
     kind = ("wipe", "restore", "remove_site")[seed % 3]
     result = run_schedule(draw_large_schedule(seed, 21 if seed < 4 else 24, (kind,)))
     assert (result.violation, result.fault_counts["log_loss"]) == (None, 1)

@@ -9,7 +9,7 @@ from parallax_walk.overlay.topology import decode_extensions
 from parallax_walk.protocol import quorums
 from parallax_walk.protocol.candidate import get_blocking_count
 from parallax_walk.protocol.records import Kind, get_quorum_size
-from parallax_walk.protocol.replacement import needs_every_member
+from parallax_walk.protocol.replacement import is_rejoined_quorum, needs_every_member
 from parallax_walk.protocol.state import ReplicaState
 from parallax_walk.status import PauseCause
 
@@ -115,7 +115,7 @@ class _Census:
         return self._create_shortfall(PauseCause.NO_MAJORITY, reason, count)
 
     def _find_replacement_shortfall(self) -> Shortfall:
-        anchor = self._state.anchor
+        anchor, advice = self._state.anchor, ""
         if needs_every_member(anchor, self._memberships):
             count = self._count_missing(lambda size: size, self._witnesses | self._writable)
             has_removed_acceptor = not self._context.topology.get_view().members.issuperset(
@@ -136,10 +136,14 @@ class _Census:
             if count > len(self._absent) and self._can_replace_with_every_member():
                 count = len(self._absent)
                 reason = "every site must answer to replace the acceptors, as many have not run yet"
+            elif count > len(self._absent) and self._may_have_rejoined_quorum():
+                count, event = len(self._absent), describe_lost_sites(self._context, self._lost)
+                reason = f"{event}, and every site must answer to replace the acceptors"
+                advice = "; run `parallax recover` only if they are gone for good" * bool(count)
         member_count = len(self._context.topology.get_view().members)
         answer_count = member_count - len(self._absent)
         count = max(count, quorums.get_replacement_quorum_size(member_count) - answer_count)
-        reason += f"; {count} more must answer" if count else ", and are being asked"
+        reason += f"; {count} more must answer{advice}" if count else ", and are being asked"
         if count and anchor.is_founding:
             reason += self._advise_founding_start()
         if anchor.precedes_witnessing:
@@ -162,6 +166,13 @@ class _Census:
             restored.isdisjoint(dict(self._state.anchor.child_acceptors))
             and all(members <= possible_sites for members in self._memberships)
             and quorums.has_replacement_quorum(self._memberships, possible_sites - restored)
+        )
+
+    def _may_have_rejoined_quorum(self) -> bool:
+        """Only a candidate learns which processes have rejoined, and announces if too few have."""
+        members = self._context.topology.get_view().members
+        return all(item <= members for item in self._memberships) and is_rejoined_quorum(
+            self._state.anchor, self._memberships, self._witnesses | self._absent
         )
 
     def _advise_founding_start(self) -> str:

@@ -197,6 +197,8 @@ class ReplacementReply(Message, frozen=True, tag=66):
     holders: dict[bytes, tuple[int, ...]] = {}
     # Those of `lost_sites` that show a wipe or a restore.
     restored_sites: frozenset[int] = frozenset()
+    # Those of `sites` whose processes have rejoined. Release 0.6.0 neither reports nor relays them.
+    rejoined_sites: frozenset[int] = frozenset()
 
 
 # These travel on a tree of all members, in which the replies merge.

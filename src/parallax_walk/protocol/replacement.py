@@ -4,11 +4,17 @@ A replacement quorum promises to acknowledge no certificate of a lower configura
 the newest that it has acknowledged. Every witnessed record is at or before that one. The candidate
 extends it, or a newer record, with one that names a new committee. Witness rounds are the second
 phase.
+
+Above 16 members, lost disks can leave no such quorum. A witness quorum of processes that have
+rejoined is then enough if every member promises. See journal/rejoined-majority.md.
 """
+
+from collections.abc import Set
 
 from msgspec.structs import replace
 
 from parallax_walk.errors import InvalidMessageError
+from parallax_walk.protocol.backups import has_full_log
 from parallax_walk.protocol.candidate import get_blocking_count, select_chain
 from parallax_walk.protocol.chain import Chain, Proposal, select_newest
 from parallax_walk.protocol.committees import is_committee_too_small
@@ -27,6 +33,7 @@ from parallax_walk.protocol.outputs import AnnounceCommit, AnswerCall, CallMembe
 from parallax_walk.protocol.quorums import (
     get_replacement_quorum_size,
     has_replacement_quorum,
+    has_witness_quorum,
     list_members,
     list_memberships,
     plan_memberships,
@@ -53,6 +60,7 @@ def request_replacement(
 ) -> None:
     """The last phase finds the members that lost their promise, and rejoined, during the second."""
     previous, ballot, promisers = ready.state.replacement, INITIAL_BALLOT, None
+    lost_promisers = frozenset[int]()
     if phase is not ReplacementPhase.PRE_VOTE:
         is_next = previous is not None and previous.request.phase == phase - 1
         if not (previous and is_next and has_enough_answers(ready.state, environment)):
@@ -62,9 +70,11 @@ def request_replacement(
             ballot = create_ballot(ready, seen_ballots)
         else:
             ballot, promisers = previous.request.ballot, previous.reply.sites
+            lost_promisers = previous.reply.lost_sites
     hashes = tuple(chain.tail.weights_hash for chain in list_parents(ready.state, environment))
     request = ReplacementRequest(call_id, phase, ballot, ready.state.committed, hashes)
-    ready.update_state(replacement=Replacement(request, ReplacementReply(call_id), promisers))
+    call = Replacement(request, ReplacementReply(call_id), promisers, lost_promisers)
+    ready.update_state(replacement=call)
     ready.immediate_outputs.append(CallMembers(request))
 
 
@@ -117,6 +127,7 @@ def _create_reply(
         (acceptor.accepted,) if acceptor.chain.uncommitted_count else (),
         {item: (site,) for item in hashes if item in available},
         lost_sites if state.identity.is_restored else frozenset(),
+        frozenset([site] if state.has_rejoined else ()) - lost_sites,
     )
 
 
@@ -146,6 +157,7 @@ def merge_replies(first: ReplacementReply, second: ReplacementReply) -> Replacem
         tuple(accepted.values()),
         holders,
         first.restored_sites | second.restored_sites,
+        first.rejoined_sites | second.rejoined_sites,
     )
 
 
@@ -183,11 +195,43 @@ def needs_every_member(anchor: Record, memberships: list[frozenset[int]]) -> boo
     )
 
 
+def is_rejoined_quorum(anchor: Record, memberships: list[frozenset[int]], sites: Set[int]) -> bool:
+    """Return whether the rejoined processes of `sites` can stand in for a replacement quorum.
+
+    That quorum is larger only to outnumber disk images, and a process that has rejoined knows all
+    that its disk may have forgotten. Small consortia keep the pause, whose log has no backups.
+    """
+    is_excluded = anchor.is_founding or anchor.precedes_witnessing
+    return not (is_excluded or any(map(has_full_log, memberships))) and has_witness_quorum(
+        memberships, sites
+    )
+
+
+def _has_evidence(state: ReplicaState, environment: Environment, parent: Record) -> bool:
+    """Return whether the members that answered know every record that may be witnessed.
+
+    A smaller quorum needs the promise of every member, which ends all open rounds. One could
+    otherwise complete with earlier replies of the lost disks, and a later one of a disk image.
+    """
+    assert state.replacement is not None
+    _, reply, promisers, lost_promisers = state.replacement
+    memberships = list_memberships(parent, environment.member_list)
+    if has_replacement_quorum(memberships, reply.sites):
+        return True
+    members = list_members(environment.member_list).union(*memberships)
+    promised_sites = reply.sites | reply.lost_sites
+    if promisers is not None:
+        promised_sites &= promisers | lost_promisers
+    return members <= promised_sites and is_rejoined_quorum(
+        state.anchor, memberships, reply.sites & reply.rejoined_sites
+    )
+
+
 def list_blocking_restores(
     replacement: Replacement, memberships: list[frozenset[int]]
 ) -> frozenset[int]:
     """Return the restored sites because of which disks that have never rejoined cannot count."""
-    request, reply, _ = replacement
+    request, reply, *_ = replacement
     acceptors = {voter.site for voter in request.committed.anchor.child_acceptors}
     sites = (reply.sites | reply.lost_sites) & acceptors
     if _has_many_restores(reply, memberships):
@@ -204,9 +248,9 @@ def _has_many_restores(reply: ReplacementReply, memberships: list[frozenset[int]
 def _may_extend(state: ReplicaState, environment: Environment, parent: Record) -> bool:
     if state.replacement is None:
         return False
-    (request, reply, _), anchor = state.replacement, state.anchor
+    (request, reply, *_), anchor = state.replacement, state.anchor
     memberships = list_memberships(parent, environment.member_list)
-    committee, has_quorum = anchor.child_acceptors, has_replacement_quorum(memberships, reply.sites)
+    committee, has_quorum = anchor.child_acceptors, _has_evidence(state, environment, parent)
     is_same_committee = request.committed.anchor.child_acceptors == committee
     intact_count = len(reply.intact_acceptors) if is_same_committee else 0
     if anchor.precedes_witnessing and intact_count < get_blocking_count(committee):
@@ -235,8 +279,7 @@ def list_parents(state: ReplicaState, environment: Environment) -> list[Chain]:
     if state.replacement is None or not has_enough_answers(state, environment):
         return []
     reply, committed = state.replacement.reply, state.committed
-    memberships = list_memberships(state.anchor, environment.member_list)
-    if state.anchor.precedes_witnessing or not has_replacement_quorum(memberships, reply.sites):
+    if state.anchor.precedes_witnessing or not _has_evidence(state, environment, state.anchor):
         # Only the votes of the intact acceptors show what may be saved.
         best = select_chain(committed, reply.accepted)
         # If it closes the term, the next acceptors may have saved more.

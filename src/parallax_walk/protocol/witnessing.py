@@ -107,6 +107,9 @@ def receive_reply(ready: Ready, environment: Environment, reply: WitnessReply) -
     if call_id not in state.rounds:
         return
     committed, sites = state.rounds[call_id].committed, state.rounds[call_id].sites | reply.sites
+    if committed.anchor.rank[:2] < (state.anchor.generation, state.promised_configuration):
+        # A replacement may rely on this site's promise to end its rounds.
+        return
     memberships = list_memberships(committed.anchor, environment.member_list)
     if has_witness_quorum(memberships[: count_fencing_lists(committed.anchor)], sites):
         _send_confirmations(ready, call_id, committed)

@@ -176,8 +176,13 @@ class Replacer:
         anchor = self._replica.anchor
         memberships = list_memberships(anchor, self._context.member_list)
         restored_sites = replacement.list_blocking_restores(call, memberships)
-        possible_sites = self._context.topology.get_view().members - call.reply.lost_sites
-        is_final = not has_replacement_quorum(memberships, possible_sites)
+        members, reply = self._context.topology.get_view().members, call.reply
+        possible_sites = members - reply.lost_sites
+        possibly_rejoined = possible_sites - (reply.sites - reply.rejoined_sites)
+        is_final = not has_replacement_quorum(memberships, possible_sites) and not (
+            all(item <= members for item in memberships)
+            and replacement.is_rejoined_quorum(anchor, memberships, possibly_rejoined)
+        )
         is_quorum = len(restored_sites) >= get_quorum_size(len(anchor.child_acceptors))
         if (restored_sites and is_final) or (is_quorum and anchor.precedes_witnessing):
             self._notices.announce(PauseCause.NEEDS_RECOVERY, restored_sites)

@@ -3,6 +3,7 @@
 from collections.abc import Set
 
 from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.testbed.simulator.copies import MAX_FULL_LOG_MEMBER_COUNT
 from parallax_walk.testbed.simulator.history import get_required_vote_count
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.testbed.simulator.thresholds import (
@@ -34,6 +35,10 @@ def has_quorums(simulation: Simulation, connected: Set[int], writable: Set[int])
     ) and has_threshold(memberships, counted.union(unrestored, dict(committee)), get_answer_count)
     has_all = all(item <= writable for item in memberships)
     has_answers = has_threshold(memberships, counted, get_answer_count)
+    is_large = min(map(len, memberships)) > MAX_FULL_LOG_MEMBER_COUNT
+    if is_large and has_all and members <= writable and not anchor.is_founding:
+        rejoined = {site for site in counted if states[site].has_rejoined}
+        has_answers |= has_threshold(memberships, rejoined, get_witness_count)
     can_replace = (has_all and is_intact) or (has_answers and (has_all or not anchor.is_founding))
     can_replace &= has_threshold([members], writable, get_answer_count)
     # New acceptors save nothing if the members without state can never count again.
