@@ -46,6 +46,7 @@ from parallax_walk.protocol.messages import (
     BackupSummary,
     ForkProof,
     Message,
+    MissedToken,
     ReplacementPhase,
     RowsSeen,
     Witnessed,
@@ -156,6 +157,7 @@ class FuzzedNetwork:
         network.send(peer, BackupsRevoked(holder.boot_id))
         committed = simulation.hosts[site].engine.replica.committed
         network.send(peer, WeightsBackupRequest(committed))
+        network.send(peer, MissedToken(committed, chain.entries[-1], chain.tail.hash, record))
         network.send(peer, SnapshotRequest(committed, (site,)))
         network.send(peer, SnapshotNotice(committed))
         network.send(peer, SnapshotChunk(committed.anchor.weights_hash, 0, 1, memoryview(b"bad")))

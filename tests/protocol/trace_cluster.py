@@ -17,6 +17,7 @@ from parallax_walk.protocol.messages import (
     BackupsRevoked,
     ConfirmationRequest,
     ForkProof,
+    MissedToken,
     ReplacementPhase,
 )
 from parallax_walk.protocol.outputs import SendVotes
@@ -334,6 +335,11 @@ class Cluster:
 
     def run_site_revoke_backups(self, site, destinations):
         site.send(parse_sites(destinations), BackupsRevoked(site.process.boot_id))
+
+    def run_site_send_missed_token(self, site, name, destination):
+        entry = self.entries[name]
+        message = MissedToken(site.state.committed, entry, entry.record.hash, None)
+        site.send(parse_sites(destination), message)
 
     def run_site_assume_witnessed(self, site):
         """Stands for a round that a trace about something else leaves out."""

@@ -3,9 +3,10 @@
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.messages import TreeRequest
+from parallax_walk.engine.consensus import receiver_role
+from parallax_walk.engine.log.backup_messages import SnapshotChunk
+from parallax_walk.engine.messages import Propose, TreeRequest
 from tests.engine.test_diff_log import Traffic
-from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -42,7 +43,6 @@ def test_updates_are_saved_although_a_regeneration_precedes_their_round():
     assert simulation.loop.run_until(lambda: all(x.hash in checker.saved for x in updates), 20)
 
 
-@expect_failure("a receiver that is cut off until a regeneration never learns of its token")
 def test_receiver_that_missed_its_token_saves_the_update_after_it_returns():
     simulation = ScriptedSimulation(7, walk=WalkSettings())
     checker = simulation.checker
@@ -55,4 +55,60 @@ def test_receiver_that_missed_its_token_saves_the_update_after_it_returns():
     assert record.visit and record.next_holder.site == site
     simulation.wait_for_saves(25)
     assert record.hash in checker.history.witnessed_hashes
-    check_known_bug(record.hash in checker.saved, f"slot {record.slot}")
+    assert record.hash in checker.saved
+
+
+def create_large_simulation(depth):
+    simulation = ScriptedSimulation(
+        18, link_offsets=(1, 2, 5), walk=WalkSettings(), lookahead_depth=depth
+    )
+    simulation.get_visit_s = lambda site: 1.0
+    simulation.checker.eligibility.slowness.has_hidden_fault = True
+    return simulation
+
+
+def intercept_token(simulation, min_site=0):
+    """Drop the next token for a site outside the log from `min_site` on, and return its update."""
+    records = []
+
+    def is_lost(site, neighbor, message):
+        if isinstance(message, Propose) and not records:
+            record = message.proposal.chain.tail
+            log_sites = {*record.child_acceptor_sites, record.learner, record.author}
+            if record.visit and min_site <= neighbor == record.next_holder.site not in log_sites:
+                records.append(record)
+                return True
+        return False
+
+    Traffic(simulation).is_lost = is_lost
+    while not records:
+        assert simulation.loop.now < 100
+        simulation.loop.run_for(0.002)
+    return records[0]
+
+
+@pytest.mark.parametrize("depth", [0, 4])
+def test_receiver_outside_the_log_saves_an_update_whose_token_it_missed(depth):
+    simulation = create_large_simulation(depth)
+    record, checker = intercept_token(simulation), simulation.checker
+    simulation.set_isolated([record.next_holder.site], True)
+    simulation.loop.run_for(15)
+    simulation.set_isolated([record.next_holder.site], False)
+    assert checker.chosen[record.slot] == record
+    assert checker.chosen[record.slot + 1].epoch > record.epoch
+    assert simulation.loop.run_until(lambda: record.hash in checker.saved, 12)
+
+
+def test_receiver_without_the_diff_does_not_wait_for_the_downloads_of_later_receivers(monkeypatch):
+    """A large adapter spaces the downloads, in the order of the sites."""
+    monkeypatch.setattr(receiver_role, "ENCODED_BYTES_PER_S", 1)
+    simulation = create_large_simulation(depth=4)
+    record = intercept_token(simulation, min_site=9)
+    site, checker = record.next_holder.site, simulation.checker
+    pool = simulation.hosts[site].engine.diff_pool
+    pool.add_diff, pool.has_failed = lambda *arguments: None, lambda diff_hash: True
+    simulation.hosts[site].trainer.is_ready = lambda: False
+    Traffic(simulation).is_lost = lambda _, neighbor, message: (
+        neighbor == site and isinstance(message, SnapshotChunk)
+    )
+    assert simulation.loop.run_until(lambda: record.hash in checker.saved, 12)

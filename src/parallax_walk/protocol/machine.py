@@ -103,6 +103,8 @@ def _receive_message(
     match message:
         case messages.Votes():
             saves.receive_votes(ready, environment, origin, message)
+        case messages.MissedToken():
+            saves.receive_missed_token(ready, environment, message)
         case messages.Commit():
             learning.learn_unrequested_chain(ready, environment, message.committed)
         case messages.WitnessRequest():

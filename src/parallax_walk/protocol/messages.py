@@ -13,9 +13,11 @@ from parallax_walk.protocol.records import (
     INITIAL_BALLOT,
     Ballot,
     Committee,
+    Entry,
     Holder,
     LedgerRow,
     Rank,
+    Record,
 )
 from parallax_walk.protocol.reports import SiteReport
 
@@ -162,6 +164,17 @@ class BackupsRevoked(Message, frozen=True, tag=111):
     boot_id: int
 
 
+class MissedToken(Message, frozen=True, tag=116):
+    """`entry` names the recipient as its receiver, and `committed` follows a later election."""
+
+    committed: Chain
+    entry: Entry
+    # No child's parent hash would show that the record is damaged.
+    record_hash: bytes
+    # Lets the recipient store the diff instead of complete weights.
+    parent: Record | None
+
+
 class ReplacementPhase(IntEnum):
     PRE_VOTE = 0
     PROMISE = 1
@@ -222,4 +235,5 @@ ProtocolMessage = (
     | BackupSummary
     | BackupsRevoked
     | RowsSeen
+    | MissedToken
 )

@@ -4,15 +4,24 @@ from parallax_walk.protocol.backups import has_full_log
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.forks import is_on_line
-from parallax_walk.protocol.learning import commit_chain
-from parallax_walk.protocol.messages import Votes, WitnessRequest
+from parallax_walk.protocol.learning import commit_chain, learn_unrequested_chain
+from parallax_walk.protocol.messages import MissedToken, Votes, WitnessRequest
 from parallax_walk.protocol.outputs import AcknowledgeSave, AnnounceCommit, Ready
-from parallax_walk.protocol.records import Certificate, Record, Signature, encode_vote
+from parallax_walk.protocol.records import (
+    Certificate,
+    Kind,
+    Record,
+    Signature,
+    compute_hash,
+    encode_vote,
+)
 from parallax_walk.protocol.state import PendingSave
 from parallax_walk.protocol.verification import is_valid_vote
 
 # An update that is still unacknowledged this many slots later is left to its descendants.
 MAX_PENDING_SLOT_COUNT = 4096
+# A missed token that is older than this many of the process's saves may repeat an earlier one.
+MAX_SAVED_RANK_COUNT = 64
 # As many disks as four voters and a receiver. The loss of a quorum of acceptors then leaves one.
 WEIGHT_COPY_COUNT = 5
 
@@ -41,6 +50,27 @@ def receive_votes(ready: Ready, environment: Environment, origin: int, votes: Vo
             committed = Chain(Certificate(votes.ballot, tally), (entry,))
             commit_chain(ready, committed)
             ready.immediate_outputs.append(AnnounceCommit(committed))
+
+
+def receive_missed_token(ready: Ready, environment: Environment, message: MissedToken) -> None:
+    """Start the save of a committed update that this process has not taken with its token."""
+    if not learn_unrequested_chain(ready, environment, message.committed):
+        return
+    state, entry, record = ready.state, message.entry, message.entry.record
+    ranks = state.saved_ranks
+    is_saved = record.rank in ranks or (
+        len(ranks) == MAX_SAVED_RANK_COUNT and record.rank < ranks[0]
+    )
+    if (
+        (record.hash, record.walk_state_hash)
+        == (message.record_hash, compute_hash(entry.walk_state))
+        and (record.kind, record.next_holder) == (Kind.UPDATE, state.holder)
+        and record.epoch < state.anchor.epoch
+        and is_on_line(record, state.anchor)
+        and not (is_saved or record.hash in state.pending_saves)
+    ):
+        save = PendingSave(entry, is_committed=True, is_missed=True)
+        ready.update_state(pending_saves={**state.pending_saves, record.hash: save})
 
 
 def get_kept_step(request: WitnessRequest) -> int:
@@ -85,6 +115,8 @@ def acknowledge_saves(ready: Ready, environment: Environment, fetched: Record | 
             remaining[record_hash] = save
         elif state.fork is None:
             ready.durable_outputs.append(AcknowledgeSave(save.entry))
+            ranks = sorted((*ready.state.saved_ranks, record.rank))
+            ready.update_state(saved_ranks=tuple(ranks[-MAX_SAVED_RANK_COUNT:]))
     if len(remaining) != len(state.pending_saves):
         ready.update_state(pending_saves=remaining)
 
@@ -96,7 +128,7 @@ def _is_protected(
     record = save.entry.record
     if environment.has_stored_weights(record.weights_hash):
         return True
-    if get_diff_hash(record) is None:
+    if get_diff_hash(record) is None and not save.is_missed:
         return False
     is_kept = save.kept_slot is not None and save.kept_slot <= witnessed.slot
     return (is_kept and environment.has_stored_diff(record.weights_hash)) or any(

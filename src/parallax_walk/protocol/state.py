@@ -40,6 +40,8 @@ class PendingSave(NamedTuple):
     is_committed: bool
     # The slot of the first round that showed enough keepers of weights with this update.
     kept_slot: int | None = None
+    # The process learned of the update only after an election had replaced its token.
+    is_missed: bool = False
 
 
 class Backup(NamedTuple):
@@ -158,6 +160,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
     pending_saves: Mapping[bytes, PendingSave] = {}
     # The last step for which a round showed enough keepers, while this process had a pending save.
     kept_step: int = 0
+    # The highest ranks among the updates that this process has acknowledged, in ascending order.
+    saved_ranks: tuple[Rank, ...] = ()
 
     # As a candidate: the newest ballot that it created, and the newest that displaced one.
     own_ballot: Ballot = INITIAL_BALLOT

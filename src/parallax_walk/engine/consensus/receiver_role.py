@@ -3,6 +3,7 @@
 import math
 
 from parallax_walk.engine import events, timeouts
+from parallax_walk.engine.consensus.missed_tokens import MissedTokens
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import DiffLog
@@ -16,7 +17,7 @@ from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.holder import MAX_UNCOMMITTED_COUNT
 from parallax_walk.protocol.inputs import AcknowledgeSaves
 from parallax_walk.protocol.inventory import create_label
-from parallax_walk.protocol.messages import Commit
+from parallax_walk.protocol.messages import Commit, MissedToken
 from parallax_walk.protocol.outputs import AcknowledgeSave, AnnounceCommit
 from parallax_walk.protocol.records import Entry, Kind, Record
 from parallax_walk.protocol.saves import get_diff_hash
@@ -39,6 +40,11 @@ MAX_DOWNLOAD_COUNT = 3
 BACKLOG_TIMEOUT_S, MAX_REST_S = 0.4, 4.0
 
 
+def _needs_own_weights(save: PendingSave) -> bool:
+    """For any other save, later weights serve too. Those of a missed token may be deleted."""
+    return get_diff_hash(save.entry.record) is None and not save.is_missed
+
+
 class ReceiverRole:
     def __init__(
         self, context: Context, replica: Replica, weights: WeightStore, log: DiffLog
@@ -56,6 +62,8 @@ class ReceiverRole:
         self._backlog_since, self._behind_until = math.inf, -math.inf
         self._quiet_until = float("-inf")
         self._has_walk_started = replica.anchor.has_walk_started
+        self._missed_tokens = MissedTokens(context, replica)
+        context.network.subscribe(MissedToken, self._observe_missed_token)
         replica.add_commit_listener(self._log_elections)
         replica.subscribe(AnnounceCommit, self._announce_commit)
         replica.subscribe(AcknowledgeSave, self._log_save)
@@ -75,13 +83,14 @@ class ReceiverRole:
 
     def poll(self) -> None:
         replica, chain = self._replica, self._replica.latest.chain
+        self._missed_tokens.poll()
         if replica.state.pending_saves and not self.is_quiet:
             fetched = self._target.committed
             replica.apply_input(AcknowledgeSaves(fetched.anchor if fetched else None))
         entries: list[Entry] = []
         if saves := replica.state.pending_saves.values():
-            self._protect_staged_saves([save for save in saves if get_diff_hash(save.entry.record)])
-            entries += (save.entry for save in saves if get_diff_hash(save.entry.record) is None)
+            self._protect_staged_saves([save for save in saves if not _needs_own_weights(save)])
+            entries += (save.entry for save in saves if _needs_own_weights(save))
             self._require_received_weights(entries)
         else:
             self._backlog_since = self._unprotected_since = math.inf
@@ -98,7 +107,7 @@ class ReceiverRole:
         weights, witnessed, now = self._weights, self._replica.witnessed, self._context.get_time()
         # In a small consortium, a site that gets no diffs needs complete weights for every save.
         is_spare = has_full_log(self._context) and not self._log.is_following
-        log, records = self._log, (save.entry.record for save in saves)
+        log, records = self._log, (save.entry.record for save in saves if not save.is_missed)
         missing_count = sum(
             not log.is_logged(x) if is_spare else log.lacks_diff(x) for x in records
         )
@@ -107,10 +116,12 @@ class ReceiverRole:
         if backlog_s > BACKLOG_TIMEOUT_S and (missing_count > 1 or self.is_behind):
             self._behind_until = now + min(backlog_s, MAX_REST_S)
         needs_keepers = needs_diff = False
-        for entry, _, kept_slot in saves:
-            is_obtainable = not is_spare and self._log.require_diff(entry.record)
-            if entry.record.slot <= witnessed.anchor.slot:
-                needs_keepers |= kept_slot is None
+        for save in saves:
+            record = save.entry.record
+            has_diff = get_diff_hash(record) is not None
+            is_obtainable = has_diff and not is_spare and log.require_diff(record)
+            if record.slot <= witnessed.anchor.slot:
+                needs_keepers |= has_diff and save.kept_slot is None
                 needs_diff |= not is_obtainable
         old_step, self._kept_step = self._kept_step, self._replica.state.kept_step
         if not (needs_keepers or needs_diff):
@@ -120,7 +131,9 @@ class ReceiverRole:
         if self._kept_step > old_step and not needs_diff:
             self._unprotected_since = now
         self._unprotected_since = min(self._unprotected_since, now)
-        timeout_s = self._get_keeper_timeout_s(witnessed.anchor.step - saves[0].entry.record.step)
+        # Only a lack of keepers makes the receivers of the later updates wait too.
+        waiting_count = needs_keepers * (witnessed.anchor.step - saves[0].entry.record.step)
+        timeout_s = self._get_keeper_timeout_s(waiting_count)
         is_overdue = now - self._unprotected_since > timeout_s
         is_due = is_spare or (is_overdue and not self._log.is_following)
         if is_due and (fetched := self._target.require_weights(witnessed)):
@@ -145,6 +158,13 @@ class ReceiverRole:
                 chain.tail.next_holder != self._context.holder
             ):
                 self._weights.require_received(record, chain)
+
+    def _observe_missed_token(self, origin: int, message: MissedToken) -> None:
+        record, parent = message.entry.record, message.parent
+        if record.hash in self._replica.state.pending_saves:
+            if parent is not None and parent.hash == record.parent_hash:
+                self._log.observe_records([parent])
+            self._context.request_poll()
 
     def _log_elections(self, records: list[Record]) -> None:
         self._committed_records = records
