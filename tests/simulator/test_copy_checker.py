@@ -163,6 +163,22 @@ def test_recovery_keeps_the_saves_of_the_only_site_with_a_disk():
     assert sites and recover_with_one_disk(simulation, record, sites[0])
 
 
+def test_recovery_keeps_a_save_on_the_disk_of_its_receiver_alone():
+    """With one update a round, most receivers outside the log get the weights of their saves."""
+    simulation, results = create_simulation(), {}
+    simulation.get_visit_s = lambda site: 4.0
+    simulation.wait_for_saves(6)
+    for _ in range(30):
+        simulation.wait_for_saves(1)
+        record = max(simulation.checker.saved.values(), key=lambda item: item.step)
+        if (site := record.next_holder.site) in list_backup_sites(simulation):
+            disk = simulation.machines[site].disk
+            results[record] = copies.has_synced_weights(disk, record.weights_hash)
+    assert sum(results.values()) > len(results) / 2
+    record = [item for item, has_weights in results.items() if has_weights][-1]
+    assert recover_with_one_disk(simulation, record, record.next_holder.site)
+
+
 @expect_failure("above 16 members at most one receiver of each round gets the weights")
 def test_recovery_keeps_the_saves_of_every_receiver_of_a_round():
     simulation = create_simulation()

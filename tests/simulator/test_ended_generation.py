@@ -3,6 +3,8 @@
 import pytest
 
 from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.testbed.simulator.faults import FaultInjector
+from parallax_walk.testbed.simulator.interventions import resolve_pauses
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -63,7 +65,8 @@ def test_rebooted_site_still_completes_a_bare_majority():
     assert not simulation.event_counts["restore_detected"]
 
 
-def test_saves_of_a_revived_generation_are_kept_and_raise_the_alarm(monkeypatch):
+def revive_generation(monkeypatch):
+    """Return a simulation in which a recovery has dropped the saves of the returned sites."""
     # With privacy, the checker would raise because the image has also forgotten its spending.
     privacy = PrivacySettings(enabled=False)
     simulation, site, minority, backups = recover_without_minority(9, privacy=privacy)
@@ -73,6 +76,21 @@ def test_saves_of_a_revived_generation_are_kept_and_raise_the_alarm(monkeypatch)
     monkeypatch.setattr(simulation, "send_read", lambda *_: None)
     loop.run_for(10)
     assert count_revived_saves(simulation, site, minority)
+    return simulation, revived_sites
+
+
+def test_simulated_operator_empties_the_sites_that_report_dropped_saves(monkeypatch):
+    simulation, revived_sites = revive_generation(monkeypatch)
+    simulation.set_isolated(revived_sites, False)
+    simulation.loop.run_for(20)
+    monkeypatch.undo()
+    pauses = list(resolve_pauses(simulation, FaultInjector(simulation)))
+    assert pauses == ["fork", "needs_recovery"]
+
+
+def test_saves_of_a_revived_generation_are_kept_and_raise_the_alarm(monkeypatch):
+    simulation, revived_sites = revive_generation(monkeypatch)
+    loop = simulation.loop
     states = [simulation.hosts[item].engine.replica.state for item in revived_sites]
     simulation.set_isolated(revived_sites, False)
     loop.run_for(20)

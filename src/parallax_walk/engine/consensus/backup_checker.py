@@ -63,7 +63,7 @@ class BackupChecker:
             continue_check(result)
 
         if weights_hash in files:
-            files.load(weights_hash, continue_check)
+            files.load(weights_hash, continue_check, reads_all_files=True)
         elif receipt.diff_hash is not None and files.has_diff(weights_hash):
             files.read_blobs([weights_hash], compare_diff)
         else:

@@ -192,16 +192,20 @@ class WeightFiles:
         return not (is_backing_off or self._context.disk.is_hung)
 
     def load(
-        self, weights_hash: bytes, callback: Callable[[CachedWeights | ParallaxError], None]
+        self,
+        weights_hash: bytes,
+        callback: Callable[[CachedWeights | ParallaxError], None],
+        reads_all_files: bool = False,
     ) -> None:
         """Read and verify stored weights. If a file fails, they no longer count as stored.
 
-        A long log that is verified already is replayed from its newest weights in memory.
+        Unless `reads_all_files`, a long log that is verified already is replayed from its newest
+        weights in memory.
         """
         lineage = self.get_lineage(weights_hash)
         is_long = weights_hash in self._verified and len(lineage) > MAX_DIFF_CHAIN_LENGTH + 1
         base = next(filter(None, map(self._cache.peek_weights, lineage)), None) if is_long else None
-        if base is None:
+        if base is None or reads_all_files:
             self._load_from_snapshot(weights_hash, callback)
             return
 

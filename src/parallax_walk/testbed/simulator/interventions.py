@@ -12,6 +12,7 @@ from parallax_walk.testbed.simulator.stalls import (
     find_largest_component,
     is_reservation_erased,
     is_stale_site_pause,
+    list_sites_with_dropped_saves,
     list_stale_sites,
 )
 
@@ -31,7 +32,7 @@ def resolve_pauses(simulation: Simulation, injector: FaultInjector) -> Iterator[
             return
         yield pause.cause.value
         simulation.record_event(0, "pause_resolved", {"cause": pause.cause, "sites": pause.sites})
-        if is_stale_site_pause(pause):
+        if is_stale_site_pause(pause) or pause.cause is PauseCause.FORK:
             _wipe_stale_sites(simulation, injector)
             continue
         if injector.repair_sites(simulation.random.sample(pause.sites, pause.site_count)):
@@ -53,8 +54,10 @@ def resolve_pauses(simulation: Simulation, injector: FaultInjector) -> Iterator[
 
 
 def _wipe_stale_sites(simulation: Simulation, injector: FaultInjector) -> None:
-    """Restart each site whose status asks for it with an empty state directory."""
-    sites = list_stale_sites(simulation, find_largest_component(simulation, injector.failed_sites))
+    """Restart each site whose status or runbook asks for it with an empty state directory."""
+    connected = find_largest_component(simulation, injector.failed_sites)
+    sites = list_sites_with_dropped_saves(simulation, connected)
+    sites = sites or list_stale_sites(simulation, connected)
     releases = [simulation.hold_site(site, is_silent=False) for site in sites]
     for site, release_site in zip(sites, releases, strict=True):
         simulation.machines[site].wipe_disk(simulation.create_disk(), simulation.loop.now)

@@ -19,6 +19,7 @@ from parallax_walk.testbed.simulator.stalls import (
     find_false_pause,
     find_largest_component,
     is_budget_spent,
+    list_sites_with_dropped_saves,
     list_stale_sites,
 )
 from parallax_walk.testbed.simulator.thresholds import (
@@ -72,6 +73,8 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
     while (unvisited := list_unvisited()) and not checker.is_exempt:
         if loop.now > deadline:
             raise ViolationError(f"P5: site {unvisited[0]} has no update in {timeout_s:.0f} s")
+        if sites := list_sites_with_dropped_saves(simulation, connected):
+            return get_pause(simulation.hosts[sites[0]].engine)
         # One round can witness the updates of all `unvisited` during the next interval.
         unvisited_step = checker.history.witnessed.step
         if len(simulation.manifests) > 1:

@@ -57,6 +57,17 @@ def list_stale_sites(simulation: Simulation, connected: set[int]) -> list[int]:
     ]
 
 
+def list_sites_with_dropped_saves(simulation: Simulation, connected: set[int]) -> list[int]:
+    """Return the sites that raise that alarm, and whose witnessed record the walk has lost."""
+    engines = ((site, simulation.hosts[site].engine) for site in sorted(connected))
+    return [
+        site
+        for site, engine in engines
+        if engine.manifests.save_loss_alarm is not None
+        and not simulation.checker.history.newest.has_retained(engine.replica.state.witnessed)
+    ]
+
+
 def is_budget_spent(simulation: Simulation, site: int) -> bool:
     host, settings = simulation.hosts[site], simulation.manifest.training.privacy
     if host.trainer.is_ready():
