@@ -202,6 +202,23 @@ def test_walk_advances_at_the_pace_of_a_slow_disk_that_every_quorum_needs(delay_
     check_known_bug(all(a < b for a, b in pairwise(witnessed_steps)), witnessed_steps)
 
 
+def test_write_that_follows_the_weights_on_a_slow_disk_has_their_vote():
+    simulation = ScriptedSimulation(3, walk=WalkSettings(publish_interval_s=120.0))
+    delay_writes(simulation, 2, 5)
+    simulation.loop.run_for(20)
+    engine, results = simulation.hosts[2].engine, []
+    write_batch = simulation.hosts[2].store.write_batch
+
+    def compare_votes(values, rows):
+        _, writing, newest = engine.replica.writer.list_states()
+        results.append(writing.acceptor.chain.tail == newest.acceptor.chain.tail)
+        return write_batch(values, rows)
+
+    simulation.hosts[2].store.write_batch = compare_votes
+    simulation.loop.run_for(150)
+    assert len(results) > 15 and all(results)
+
+
 def test_vote_of_a_slow_disk_that_becomes_required_overtakes_its_backlog():
     simulation = ScriptedSimulation(5, walk=WalkSettings(publish_interval_s=15.0))
     delay_writes(simulation, 1, 12)

@@ -141,9 +141,12 @@ class DiskQueue:
             duration_s, self._running_s = self._running_s, 0.0
             self._pending_count -= 1
             # The batch goes next, but after the poll that acts on `result`, such as with a vote.
-            is_batch_next = self._batch_callback is not None and self._deferred is None
-            if is_batch_next:
+            if self._batch_callback is not None and self._deferred is None:
                 self._deferred = []
+            # It would wait for the submitted operations anyway, and lack what they bring.
+            is_batch_next = self._deferred is not None and self._pending_count == len(
+                self._deferred
+            )
             callback(result, duration_s)
             if is_batch_next:
                 self._host.clock.call_later(0, self._start_batch_first)
