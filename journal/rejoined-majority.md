@@ -1,0 +1,40 @@
+# Replacing the acceptors with a rejoined majority
+
+## Problem
+
+The log has eight disks. With 17 to 21 members, their loss leaves 9 to 13 with their state, and a [replacement](witness-rounds.md) needs 12 to 14. The backups held every save, but the walk waited for `parallax recover`.
+
+The replacement quorum exceeds a majority only so that three unnoticed rollbacks lose nothing. Among 17, a round can consist of the eight lost disks and one survivor. If that one is a disk image, no disk knows the save.
+
+## Options
+
+| Rule | Result |
+|---|---|
+| Any majority with its state, if the others answer that they were wiped | One disk image loses a save. The model shows it |
+| Each round needs four members outside the log, and the replacement all of those | Safe, but a majority would no longer be enough to save. Six absent sites of 17 could stop the walk |
+| A smaller log below 22 members | Fewer copies of every save, for a rare fault. At 17 members it would have five disks |
+| A majority of processes that have rejoined, beside absent members | The absent sites may only be cut off. They and one later disk image then witness a second history |
+| **The same, once every member has promised** | Chosen |
+
+A restore starts a new process, and a process that has rejoined knows all that was witnessed before its start. So none of them has forgotten a save, and one of them is in every witness quorum.
+The promises of all members, the wiped ones too, leave the old acceptors no quorum, even with three later rollbacks.
+
+**A wrong guess:** that promises of 60% would do for that. A round that began before the wipes can still have the replies of the lost disks. One survivor that promises, is rolled back and then gets the delayed request completes it.
+Every member must therefore promise, and a promise ends the open rounds of its site. `models/witnesses.pml` has the rule, and each of these three conditions has a mutant that loses a save. It was checked without changes of membership.
+
+## What no rule can do
+
+- **A survivor has rebooted, and too few others remain.** It reads the same bytes as a disk image that forgot a round with the lost disks. Resuming would lose a save with one rollback, and 0.6.0 promises three.
+- **The eight sites stay absent.** The nine others see the same in a partition. If they resumed, one later image among them would give the cut-off side a majority.
+
+Both still need `parallax recover`. So does a plain restart of too many survivors during the pause, although that could be proved harmless: the proof would have to be stored, and no format was to change.
+
+The rule applies above 16 members. In smaller consortia every member keeps the log, and their behavior was left alone.
+
+## Cost
+
+One set of sites in each reply of a replacement. Release 0.6.0 drops it, which only leaves the earlier rule. While members are absent, the status asks for them first, and names `recover` only if they are gone for good.
+
+## On real nodes
+
+The tries are still running.
