@@ -268,6 +268,33 @@ def test_return_to_a_directory_that_the_site_left_is_a_restore(
     assert run_once(state, last_run_path) is Continuity.CONTINUOUS
 
 
+@pytest.mark.parametrize(
+    "guard",
+    [
+        "deleted_marker",
+        "shared_copy",
+        pytest.param(
+            "none",
+            marks=pytest.mark.xfail(strict=True, reason="the old machine has no evidence"),
+        ),
+    ],
+)
+def test_return_from_another_machine_is_a_restore(state, monkeypatch, guard):
+    old_machine, new_machine = state.parent, state.parent / "new-machine"
+    shared_paths = [old_machine / "share"] if guard == "shared_copy" else []
+    assert run_once(state, old_machine / "last-run", *shared_paths) is Continuity.CONTINUOUS
+    run_shell(state, "mkdir new-machine && cp -a state last-run new-machine")
+    if guard == "deleted_marker":
+        (state / MARKER_NAME).unlink()
+    with monkeypatch.context() as patch:
+        patch.setenv("RUNTIME_DIRECTORY", str(new_machine / "run"))
+        # The new machine cannot reach the old one's last-run file, which its database names.
+        (old_machine / "last-run").rename(old_machine / "unreachable")
+        run_once(new_machine / "state", new_machine / "last-run", *shared_paths)
+        (old_machine / "unreachable").replace(old_machine / "last-run")
+    assert run_once(state, old_machine / "last-run", *shared_paths) is Continuity.RESTORED
+
+
 @pytest.mark.parametrize("command", ["rm last-run", "cp older last-run", "echo x > last-run"])
 def test_lost_or_older_record_of_the_last_run_is_no_restore(state, command):
     run_once(state, state.parent / "last-run")
