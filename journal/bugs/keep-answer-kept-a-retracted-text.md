@@ -15,7 +15,7 @@ Of 800 new histories 5 then still showed it, and a few hundred more gave 3. Five
 
 **Cost.** Two new texts beside a retraction that nothing orders now need an export with only the latest. Exports with true versions ask nothing new.
 
-**What stays.** A further retraction without a version, in an export that repeats the kept row and has no more such retractions than an earlier one, equals a repetition of that export.
+**What stayed,** until `keep-relied-on-a-presumed-order.md`. A further retraction without a version, in an export that repeats the kept row and has no more such retractions than an earlier one, equals a repetition of that export.
 That is two of the eight, and an expected failure. In the third, an unseen row with a future date arrived long after its retraction, beside a text without a version, and `keep` chose it.
 On the final code, 1 of 400 further histories showed it: a stored retraction with a future date superseded a later one, which `keep` then ignored. That is an expected failure too.
 Keeping both retractions as heads may fix it, and was not tried.

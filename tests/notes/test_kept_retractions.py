@@ -100,6 +100,37 @@ def test_further_undated_retraction_in_a_full_export_asks_again(directory, other
     assert read_all_notes(directory) == ["second"]
 
 
+def test_further_retraction_of_the_same_day_in_a_full_export_asks_again(directory):
+    log = [build_retraction(3), build_row("second", 3)]
+    assert answer_question(directory, log, KEEP) is None
+    store_rows(directory, *log)
+    assert answer_question(directory, [*log, build_retraction(3)], ERASE) is None
+    assert read_all_notes(directory) == []
+
+
+def build_other_rows(start, end):
+    return [(2, index, f"other {index}", "final", "2025-06-02") for index in range(start, end)]
+
+
+@pytest.mark.parametrize("day", ["", 3])
+def test_retraction_beside_the_kept_row_asks_again_in_an_export_of_other_notes(directory, day):
+    rows = [build_retraction(day), build_row("second", 3)]
+    store_rows(directory, *rows, *build_other_rows(10, 30), options=KEEP)
+    assert "--deleted-notes" in prepare_rows(directory, *rows, *build_other_rows(25, 45))["error"]
+    assert "second" not in read_all_notes(directory)
+    store_rows(directory, *rows, *build_other_rows(25, 45), options=ERASE)
+    assert "second" not in read_all_notes(directory)
+
+
+@pytest.mark.parametrize("step", [0, 5])
+def test_full_or_overlapping_exports_ask_about_a_kept_retraction_once(directory, step):
+    rows = [build_retraction(""), build_row("second", 3)]
+    store_rows(directory, *rows, *build_other_rows(10, 30), options=KEEP)
+    for night in range(1, 6):
+        store_rows(directory, *rows, *build_other_rows(10 + step * night, 30 + 5 * night))
+    assert "second" in read_all_notes(directory)
+
+
 @pytest.mark.xfail(strict=True, reason="the file equals a repetition of the earlier export")
 def test_further_undated_retraction_beside_the_kept_row_asks_again(directory):
     rows = [build_retraction(""), build_row("second", 3)]
@@ -108,7 +139,6 @@ def test_further_undated_retraction_beside_the_kept_row_asks_again(directory):
     assert prepare_rows(directory, *rows)["error"]
 
 
-@pytest.mark.xfail(strict=True, reason="a retraction with a future date hides a later one")
 def test_keep_after_a_misdated_retraction_takes_no_retracted_text(directory):
     store_rows(directory, build_retraction(FUTURE, "first"))
     log = [build_row("wrong", 6), build_retraction(6), build_row("corrected", "")]
@@ -116,7 +146,6 @@ def test_keep_after_a_misdated_retraction_takes_no_retracted_text(directory):
     assert "wrong" not in read_all_notes(directory)
 
 
-@pytest.mark.xfail(strict=True, reason="the replaced row of a kept note counts as new again")
 def test_repeated_export_does_not_undo_use_new_after_keep(directory):
     store_rows(directory, first := build_row("first", 1), retraction := build_retraction(""))
     log = [first, retraction, build_row("second", 5)]
@@ -124,5 +153,38 @@ def test_repeated_export_does_not_undo_use_new_after_keep(directory):
     log.append(build_row("third", ""))
     store_rows(directory, *log, options=["--conflicts=use-new"])
     assert read_all_notes(directory) == ["third"]
-    prepare_rows(directory, *log)
-    assert "second" not in read_all_notes(directory)
+    store_rows(directory, *log)
+    assert read_all_notes(directory) == ["third"]
+
+
+def test_replaced_row_of_an_earlier_export_does_not_undo_use_new(directory):
+    store_rows(directory, build_row("second", 2))
+    store_rows(directory, third := build_row("third", ""), options=["--conflicts=use-new"])
+    assert "--conflicts" in prepare_rows(directory, build_row("first", 1), third)["error"]
+
+
+def test_keep_does_not_presume_that_a_text_without_a_version_is_the_first(tmp_path):
+    log = [build_row("wrong", 3), build_retraction(""), build_row("corrected", "")]
+    assert "no version orders them" in answer_question(tmp_path, log, KEEP)
+
+
+def test_correction_behind_a_retracted_text_with_a_future_date_asks(directory):
+    store_rows(directory, wrong := build_row("wrong", FUTURE))
+    log = [wrong, build_retraction(""), build_row("corrected", 5)]
+    assert answer_question(directory, log, [*KEEP, "--conflicts=use-new"]) is None
+    assert read_all_notes(directory) == ["corrected"]
+
+
+def test_repeated_text_with_a_future_date_hides_no_amendment(directory):
+    store_rows(directory, misdated := build_row("misdated", FUTURE))
+    log = [misdated, build_row("amended", 5)]
+    assert "--conflicts" in prepare_rows(directory, *log)["error"]
+    store_rows(directory, *log, options=["--conflicts=use-new"])
+    store_rows(directory, *log, build_row("amended again", 7))
+    assert read_all_notes(directory) == ["amended again"]
+
+
+@pytest.mark.xfail(strict=True, reason="the file equals a log whose first row has no version")
+def test_correction_without_a_version_beside_the_retracted_row_is_not_dropped(directory):
+    log = [build_row("first", 1), build_retraction(3), build_row("corrected", "")]
+    assert prepare_rows(directory, *log)["error"] or read_all_notes(directory) == ["corrected"]

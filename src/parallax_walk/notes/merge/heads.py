@@ -24,6 +24,7 @@ from parallax_walk.notes.merge.conflicts import (
 from parallax_walk.notes.merge.disputes import Dispute, DisputeError, find_disputes
 from parallax_walk.notes.merge.options import MergeOptions
 from parallax_walk.notes.merge.patients import Cause
+from parallax_walk.notes.merge.repetitions import RepetitionTracker
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION, Changes, Head
 from parallax_walk.notes.merge.staging import HEAD_COLUMNS, Row, Stage
 from parallax_walk.notes.migrations.versions import convert_heads
@@ -110,6 +111,7 @@ class HeadMerger:
         self._tables, self._patients = stage.tables, stage.patients
         # The notes for which a stored answer has prevailed over this run's.
         self.overruled_count = 0
+        self._repetitions = RepetitionTracker(stage.tables)
         self._import_version, self._future_version = read_present_versions()
         self._get_clock = functools.cache(
             lambda item: create_clock(stage.get_source(item).contract)
@@ -131,13 +133,8 @@ class HeadMerger:
     def _merge_note(self, key: bytes, rows: list[Row]) -> None:
         stored, find_patient = read_heads(self._tables, key), self._patients.find_unit_root
         changes, row_ids = self._collect_changes(key, stored, rows)
-        # Equal rows are one change, but a log with one more of them has a further deletion.
-        undated_count = sum(row.change.is_deletion and not row.change.min_version for row in rows)
-        count_marks = [b"undated %d" % count for count in range(2, undated_count + 1)]
-        if count_marks and not changes.has_mark(count_marks[-1]):
-            changes = changes._replace(has_further_deletion=True)
-            for mark in count_marks:
-                self._add_mark(key, mark)
+        further_versions = self._repetitions.record_deletions(key, (row.change for row in rows))
+        changes = changes._replace(further_versions=further_versions)
         candidates = rule.merge_changes(changes)
         heads = resolve_heads(candidates, changes, self._options, find_patient)
         if changes.resolutions and (self._options.deleted_notes or self._options.conflicts):
@@ -156,29 +153,24 @@ class HeadMerger:
             self._conflicts.add_conflict(heads, max(new_ids, default=rows[-1].row_id))
             return
         self._add_pairs(changes, row_ids)
-        for loser in candidates - heads:
-            if loser.action == Action.UNREADABLE:
-                self._mark_row("unreadable_rows", row_ids[loser])
-                continue
-            if loser.is_live and any(head.is_deletion for head in heads):
-                self._add_mark(key, rule.digest_change(loser))
-            # A stored text without a version may become current again.
-            is_final = loser in changes.incoming or loser.max_version not in (
-                NO_VERSION,
-                UNKNOWN_VERSION,
-            )
-            for winner in heads if is_final else ():
-                values = (key, rule.digest_resolution(loser, winner, changes.is_repeatable(loser)))
-                self._tables.execute("INSERT OR IGNORE INTO resolutions VALUES (?, ?)", values)
+        losers = {head for head in candidates - heads if head.action != Action.UNREADABLE}
+        for head in candidates - heads - losers:
+            self._mark_row("unreadable_rows", row_ids[head])
+        if losers:
+            self._record_answer(key, changes, losers, heads)
+        has_answer = bool(losers or changes.resolutions)
+        if has_answer and any(h.is_deletion for h in row_ids) and any(h.is_live for h in heads):
+            self._repetitions.record_export(key)
         if new_heads := heads.difference(changes.stored):
             # A head with another type of version would conflict with each later change.
             types = {head.max_version[:1] for head in new_heads if head.is_live} - {NO_VERSION}
             heads = {head for head in heads if not types or head.max_version[:1] in types}
         others = {*changes.stored, *changes.incoming} - heads
+        has_future_head = any(map(changes.is_future, heads))
         for head in others:
             if head.is_live and changes.is_future(head):
                 self._add_mark(key, rule.digest_change(head))
-            is_repeatable = head in candidates and changes.is_repeatable(head)
+            is_repeatable = (head in candidates or has_future_head) and changes.is_repeatable(head)
             if head.is_deletion and not (head.is_undated or is_repeatable):
                 for mark in (rule.digest_change(head), rule.ANY_DELETION):
                     self._add_mark(key, mark)
@@ -187,6 +179,21 @@ class HeadMerger:
         if any(head.is_deletion for head in changes.stored):
             new_heads = {head for head in new_heads if head.is_live}
         self._mark_rows(rows, row_ids, heads, new_heads)
+
+    def _record_answer(
+        self, key: bytes, changes: Changes, losers: set[Head], heads: set[Head]
+    ) -> None:
+        """The answer also covers the run's superseded rows, which a later export may repeat."""
+        is_erased = any(head.is_deletion for head in heads)
+        for loser in losers:
+            if loser.is_live and is_erased:
+                self._add_mark(key, rule.digest_change(loser))
+        # A stored text without a version may become current again.
+        final = {head for head in losers if head.max_version not in (NO_VERSION, UNKNOWN_VERSION)}
+        final |= {head for head in changes.incoming if head.action != Action.UNREADABLE} - heads
+        for loser, winner in itertools.product(final, heads):
+            values = (key, rule.digest_resolution(loser, winner, changes.is_repeatable(loser)))
+            self._tables.execute("INSERT OR IGNORE INTO resolutions VALUES (?, ?)", values)
 
     def _find_identity_conflict(self, source: Source, changes: Changes) -> Conflict | None:
         """A remembered --trust-note-ids covers only the other sources for which it was given."""

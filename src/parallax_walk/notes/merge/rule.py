@@ -77,8 +77,8 @@ class Changes(NamedTuple):
     # Tests for a version that was in the future, or for the `digest_change` of an outdated
     # deletion, of a note that an answer has erased, or of a discarded note with such a version.
     has_mark: Callable[[bytes], bool] = frozenset[bytes]().__contains__
-    # Whether the run has more deletions without a version than any earlier one.
-    has_further_deletion: bool = False
+    # The stated versions of the run's deletions that may be further ones with an equal row.
+    further_versions: Set[bytes] = frozenset()
 
     def is_new(self, head: Head) -> bool:
         return head not in self.stored
@@ -104,6 +104,14 @@ class Changes(NamedTuple):
             and head.min_version <= self.future_version
             and is_within(head.max_version, self.import_version, MAX_ZONE_OFFSET_US)
         )
+
+    def is_further(self, deletion: Head, live: Head) -> bool:
+        """Whether `deletion` may follow `live`, although an equal row has preceded it."""
+        version = NO_VERSION if deletion.is_undated else deletion.min_version
+        if not deletion.is_deletion or version not in self.further_versions:
+            return False
+        is_earlier = is_before(deletion.max_version, live.min_version)
+        return deletion.is_undated or not is_earlier or self.is_future(live)
 
     def list_former_texts(self) -> set[bytes]:
         return {text for _, text in self.history} - {b"", RECREATED[1]}
@@ -146,29 +154,35 @@ def merge_changes(changes: Changes) -> set[Head]:
     heads = {head for head in candidates if not _has_successor(head, readable, changes)}
     if any(head.is_live for head in heads):
         heads |= _list_open_retractions(heads, changes)
-        heads |= _list_hidden_texts(heads, readable, changes)
+    if any(head.is_deletion for head in heads):
+        heads |= _list_hidden_changes(heads, readable, changes)
     overruled = {
         head
         for head in (heads if changes.resolutions else ())
         for other in heads
-        if _is_overruled(head, other, changes)
+        if _is_overruled(head, other, changes) and not changes.is_further(head, other)
     }
     return heads - overruled or heads
 
 
 def list_unretracted_heads(heads: Set[Head], changes: Changes) -> set[Head]:
-    """Return the live heads that each retraction among `heads` precedes or does not quote."""
-    deletions = [head for head in heads if head.is_deletion]
-    return {
-        head
+    """Return the heads of the only text that no retraction quotes, or else those that follow all.
+
+    A text that no retraction quotes may still have preceded the retracted one.
+    """
+    retracted_texts = {
+        head: {
+            other.text_digest
+            for other in heads
+            if other.is_deletion and not _is_superseded(other, head, changes)
+        }
         for head in heads
         if head.is_live
-        and all(
-            item.text_digest not in (head.text_digest, changes.empty_text, b"")
-            or _is_superseded(item, head, changes)
-            for item in deletions
-        )
     }
+    unquoted = {head for head, texts in retracted_texts.items() if head.text_digest not in texts}
+    if len({head.text_digest for head in unquoted}) == 1:
+        return unquoted
+    return {head for head, texts in retracted_texts.items() if not texts}
 
 
 def digest_resolution(loser: Head, winner: Head, is_repeatable: bool = False) -> bytes:
@@ -192,11 +206,14 @@ def _list_open_retractions(heads: Set[Head], changes: Changes) -> set[Head]:
     retractions = set()
     for change in {*changes.stored, *changes.incoming} - heads:
         if change.is_deletion:
-            is_further = change.is_undated and changes.has_further_deletion
             later = [
                 head
                 for head in heads
-                if head.is_live and (is_further or is_before(change.max_version, head.min_version))
+                if head.is_live
+                and (
+                    changes.is_further(change, head)
+                    or is_before(change.max_version, head.min_version)
+                )
             ]
             certain = (head for head in later if _is_superseded(change, head, changes))
             if {head.text_digest for head in later} - {head.text_digest for head in certain}:
@@ -204,30 +221,32 @@ def _list_open_retractions(heads: Set[Head], changes: Changes) -> set[Head]:
     return retractions
 
 
-def _list_hidden_texts(heads: Set[Head], readable: list[Head], changes: Changes) -> set[Head]:
-    """Return the new texts that may have replaced a head which may be retracted."""
-    suspects = {head for head in heads if head.is_live} - list_unretracted_heads(heads, changes)
-    if not suspects:
-        return set()
-    known_texts = changes.list_former_texts() | {h.text_digest for h in (*heads, *changes.stored)}
-    deletions = [head for head in heads if head.is_deletion]
-    trusted = [head for head in readable if not (head in suspects and changes.is_future(head))]
-    return {
+def _list_hidden_changes(heads: Set[Head], readable: list[Head], changes: Changes) -> set[Head]:
+    """Return the changes that only a presumed order has superseded. `heads` has a retraction.
+
+    A future version is presumed to be the latest, and a missing one to be the note's first.
+    Neither presumption holds once a retraction is in doubt, so `keep` never relies on one.
+    """
+    is_disputed = any(head.is_live for head in heads)
+
+    def is_presumed(earlier: Head, later: Head) -> bool:
+        if changes.is_future(later):
+            return is_disputed or later.is_live
+        return is_disputed and bool(later.max_version) and not earlier.max_version
+
+    hidden = {
         head
-        for head in changes.incoming
-        if head.is_live
-        and head.text_digest not in known_texts
-        # Only the first row of a note may lack a version without being in doubt.
-        and not _has_successor(
-            head, trusted if head.max_version or not changes.stored else deletions, changes
-        )
+        for head in readable
+        if not (head.is_live and changes.is_new(head) and _is_known(head, changes.history))
+        and not _has_successor(head, (h for h in readable if not is_presumed(head, h)), changes)
     }
+    if not is_disputed and any(head.is_live for head in hidden):
+        return _list_hidden_changes(hidden, readable, changes)
+    return hidden
 
 
 def _is_overruled(loser: Head, winner: Head, changes: Changes) -> bool:
     """Without the change that it preceded, a deletion with no version of its own may be new."""
-    if loser.is_undated and changes.has_further_deletion:
-        return False
     is_ambiguous = loser.is_undated or (loser.is_deletion and loser[3:5] == winner[3:5])
     if winner not in changes.incoming:
         return not is_ambiguous and digest_resolution(loser, winner) in changes.resolutions
@@ -278,6 +297,8 @@ def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
             return False
         return other.min_version != UNKNOWN_VERSION
     if other.max_version:
+        if not changes.is_new(head) and _is_known(other, changes.history):
+            return False
         # A row may lack a version until its first change, but an unknown text may be the latest.
         return other in changes.incoming or _is_known(head, changes.history)
     return is_replaced and head[:2] != other[:2]
@@ -307,8 +328,10 @@ def _may_be_reversed(earlier: Head, later: Head, changes: Changes) -> bool:
         is_next = get_next_version(earlier.max_version) == later.min_version
         if later.is_undated and (changes.is_new(later) or is_next):
             return True
-    elif later in changes.incoming or earlier[:2] in {head[:2] for head in changes.stored}:
+    elif earlier[:2] in {head[:2] for head in changes.stored}:
         return False
+    elif later in changes.incoming:
+        return not changes.is_new(later) and changes.is_future(later)
     return (
         has_two_sources
         or changes.clock.is_confusable(earlier[3:5], later[3:5])
@@ -320,7 +343,7 @@ def _may_be_retracted(live: Head, deletion: Head, changes: Changes, has_two_sour
     """Whether `deletion` may follow `live`, although its version is earlier."""
     clock, versions = changes.clock, (deletion.max_version, live.min_version)
     if changes.is_new(deletion) and changes.has_mark(digest_change(deletion)):
-        return False
+        return changes.is_further(deletion, live)
     if has_two_sources or (
         clock.is_confusable(deletion[3:5], live[3:5]) and not deletion.is_undated
     ):
@@ -340,7 +363,9 @@ def _may_be_retracted(live: Head, deletion: Head, changes: Changes, has_two_sour
         # With a further new text, the deletion may be between the two.
         known_texts = texts | {head.text_digest for head in (live, *changes.stored)}
         has_rival = any(h.is_live and h.text_digest not in known_texts for h in changes.incoming)
-        return has_rival and changes.is_new(live) and changes.is_future(live)
+        # A further deletion may also have the row of the stored one.
+        is_in_doubt = has_rival or deletion in changes.incoming
+        return is_in_doubt and changes.is_new(live) and changes.is_future(live)
     # It may be the retracted row again.
     return (changes.is_future(live) and not changes.is_future(deletion)) or (
         deletion.is_undated and is_within(*versions, MAX_ZONE_OFFSET_US)
