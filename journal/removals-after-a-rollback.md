@@ -29,4 +29,7 @@ A node reads two small files a second. Without a removal it sends nothing. A sit
 ## What stays
 
 A removal since which the node has not been connected to a neighbor of this release is on no other disk, so nothing can show its loss.
+Every file of the site then equals that of a site at which the command never ran. The same holds if the command ran in another container while the node was stopped,
+and the site's directory is restored: the only files that it wrote are the restored ones and those of the container. Only asking at every start, or at every restore, would cover these.
+The command cannot tell the neighbors itself, since the links are the node's, and a removal has to work while the node is stopped.
 The node waits for no particular neighbor, so one that was down during the removal and is the first to reconnect lets it train until another has answered.

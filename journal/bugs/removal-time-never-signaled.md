@@ -11,6 +11,9 @@ Root wrote them with mode 0600 and as their owner, so the node could not read th
 dropped result reveals none. Root gives the files to the owner of the notes directory, before they get their names.
 
 **Cost.** The command that finishes an interrupted removal drops a waiting result, as the removal would have.
-A killed removal that no command follows is still not signaled.
 
-**Test.** `tests/notes/test_removal_signals.py`.
+**A killed removal that no command followed** stayed unknown. The node now also reads the time from the store, whenever the database or its log has changed
+and no command holds the directory's lock. That costs four `stat` calls a second. Writing the signal before the commit was rejected: after a kill between the two,
+the neighbors would remember a removal that never happened, and the node would refuse its notes.
+
+**Tests.** `tests/notes/test_removal_signals.py` and `tests/node/test_removal_backup.py`.

@@ -8,6 +8,7 @@ import pytest
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.node.removal_backup import start_removal_backup
+from parallax_walk.notes import removal
 from tests.notes.note_files import run_data_command, run_remove
 from tests.notes.test_backups import prepare_export
 from tests.notes.test_site_restores import read_notes
@@ -36,8 +37,8 @@ class Consortium(ScriptedSimulation):
         self.loop.run_for(5)
 
 
-@pytest.fixture
-def consortium(tmp_path, monkeypatch):
+@pytest.fixture(params=["completed", "killed after its commit"])
+def consortium(tmp_path, monkeypatch, request):
     monkeypatch.setenv("XDG_STATE_HOME", str((site := tmp_path / "site") / "state"))
     site.mkdir()
     prepare_export(site)
@@ -46,7 +47,10 @@ def consortium(tmp_path, monkeypatch):
     shutil.copytree(site.rename(tmp_path / "snapshot"), site)
     run_data_command("erase", site / "out", "--confirm-restore")
     consortium = Consortium(site)
-    run_remove(site, "--patient=eAbC3")
+    with monkeypatch.context() as patch:
+        if request.param != "completed":
+            patch.setattr(removal, "complete_command", lambda *arguments: None)
+        run_remove(site, "--patient=eAbC3")
     consortium.loop.run_for(5)
     return consortium
 

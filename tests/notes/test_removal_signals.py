@@ -6,7 +6,8 @@ import pytest
 
 from parallax_walk.notes import removal
 from parallax_walk.notes.early_results import list_signal_paths
-from parallax_walk.notes.withdrawals.removal_times import read_signaled_time_ms
+from parallax_walk.notes.store.writer import hold_directory_lock
+from parallax_walk.notes.withdrawals.removal_times import RemovalTimeReader, read_signaled_time_ms
 from parallax_walk.notes.withdrawals.site_files import find_site
 from tests.notes.note_files import run_data_command, run_remove
 from tests.notes.test_backups import prepare_export
@@ -50,6 +51,19 @@ def test_next_command_signals_an_interrupted_removal_once(
     inodes = read_inodes()
     run_next_command()
     assert read_inodes() == inodes
+
+
+def test_reader_finds_an_unsignaled_removal_in_the_log_once_no_command_runs(
+    tmp_path, paths, monkeypatch
+):
+    reader, notes = RemovalTimeReader(*paths), open_site_notes(tmp_path, "out")
+    assert notes.training_note_count and reader.read_time_ms() == 0
+    monkeypatch.setattr(removal, "complete_command", lambda *arguments: None)
+    run_remove(tmp_path, "--patient=eAbC3")
+    assert (paths[0] / "notes.sqlite-wal").stat().st_size
+    with hold_directory_lock(paths[0], timeout_s=0):
+        assert reader.read_time_ms() == 0
+    assert reader.read_time_ms() > read_signaled_time_ms(*paths)
 
 
 def test_erasure_without_a_removal_signals_none(paths):

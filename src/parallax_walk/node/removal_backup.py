@@ -9,7 +9,7 @@ from parallax_walk.engine.reservations.removal_times import RemovalTimeKeeper
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError
 from parallax_walk.node.scheduler import Scheduler
-from parallax_walk.notes.withdrawals.removal_times import read_signaled_time_ms, store_reported_time
+from parallax_walk.notes.withdrawals.removal_times import RemovalTimeReader, store_reported_time
 from parallax_walk.notes.withdrawals.site_files import get_withdrawals_path
 
 logger = logging.getLogger(__name__)
@@ -24,7 +24,7 @@ def start_removal_backup(config: NotesConfig, site: SiteEngine, scheduler: Sched
     if config.directory is None:
         return
     list_path = get_withdrawals_path(config)
-    read_time = partial(read_signaled_time_ms, Path(config.directory), list_path)
+    reader = RemovalTimeReader(Path(config.directory), list_path)
 
     def announce_time(time_ms: int | ParallaxError) -> None:
         if isinstance(time_ms, int):
@@ -32,7 +32,7 @@ def start_removal_backup(config: NotesConfig, site: SiteEngine, scheduler: Sched
         scheduler.call_later(POLL_INTERVAL_S, poll_files)
 
     def poll_files() -> None:
-        scheduler.start_daemon_job(read_time, announce_time)
+        scheduler.start_daemon_job(reader.read_time_ms, announce_time)
 
     def store_time(time_ms: int) -> None:
         def check_write(error: ParallaxError | None) -> None:

@@ -5,19 +5,50 @@ tells its neighbors the newest time, and stores what they remember in a file bes
 See journal/removals-after-a-rollback.md.
 """
 
+import contextlib
 import os
 import time
 from pathlib import Path
 
+from parallax_walk.errors import ParallaxError
 from parallax_walk.notes.digests import KEY_BYTES
 from parallax_walk.notes.early_results import list_signal_paths
-from parallax_walk.notes.store.database import NotesDatabase
+from parallax_walk.notes.store.database import DATABASE_NAME, NotesDatabase
+from parallax_walk.notes.store.writer import hold_directory_lock
 from parallax_walk.notes.withdrawals.entries import Kind, Withdrawals
 from parallax_walk.storage.files import write_file
 
 _SELECT_NEWEST = "SELECT max(changed_ms) FROM withdrawal_entries WHERE kind IN (?, ?)"
 _SELECT_TIMES = "SELECT kind, changed_ms FROM withdrawal_entries WHERE kind IN (?, ?)"
 _KINDS = (Kind.REMOVAL_COMMAND, Kind.CONFIRMED_RESTORE)
+
+
+class RemovalTimeReader:
+    """Also finds a removal that was killed between its commit and its signal."""
+
+    def __init__(self, directory: Path, list_path: Path) -> None:
+        self._directory, self._list_path = directory, list_path
+        self._committed_ms = 0
+        self._file_states: list[tuple[int, ...]] = []
+
+    def read_time_ms(self) -> int:
+        """Return the time of the newest removal, or 0. It opens the store only after a write."""
+        # The next call tries again if a command holds the lock, or the store is unreadable.
+        with contextlib.suppress(OSError, ParallaxError):
+            if (file_states := self._read_file_states()) != self._file_states:
+                with (
+                    hold_directory_lock(self._directory, timeout_s=0),
+                    contextlib.closing(NotesDatabase(self._directory)) as store,
+                ):
+                    self._committed_ms = _read_committed_time_ms(store)
+                self._file_states = file_states
+        return max(self._committed_ms, read_signaled_time_ms(self._directory, self._list_path))
+
+    def _read_file_states(self) -> list[tuple[int, ...]]:
+        """Readers create and delete an empty write-ahead log, so that counts as absent."""
+        paths = (self._directory / f"{DATABASE_NAME}{suffix}" for suffix in ("", "-wal"))
+        statuses = (path.stat() for path in paths if path.exists())
+        return [(item.st_ino, item.st_size, item.st_mtime_ns) for item in statuses if item.st_size]
 
 
 def record_command(withdrawals: Withdrawals, kind: Kind, list_path: Path) -> None:
@@ -43,11 +74,8 @@ def read_signaled_time_ms(directory: Path, list_path: Path) -> int:
 
 def has_unsignaled_removal(store: NotesDatabase, list_path: Path) -> bool:
     """Return whether a removal was interrupted between its commit and its signal."""
-    if store.read_format_version() <= 2:
-        return False
     signaled_ms = read_signaled_time_ms(store.directory, list_path)
-    rows = [*store.read_rows(_SELECT_TIMES, *_KINDS)]
-    return any(kind == Kind.REMOVAL_COMMAND and time_ms > signaled_ms for kind, time_ms in rows)
+    return _read_committed_time_ms(store) > signaled_ms
 
 
 def store_reported_time(list_path: Path, time_ms: int) -> None:
@@ -67,6 +95,11 @@ def is_removal_lost(store: NotesDatabase, list_path: Path) -> bool:
 
 def get_reported_path(list_path: Path) -> Path:
     return list_path.with_suffix(".reported-removals")
+
+
+def _read_committed_time_ms(store: NotesDatabase) -> int:
+    query = "SELECT max(changed_ms) FROM withdrawal_entries WHERE kind = ?"
+    return store.read_integer(query, Kind.REMOVAL_COMMAND) if store.read_format_version() > 2 else 0
 
 
 def _read_times_ms(path: Path) -> list[int]:
