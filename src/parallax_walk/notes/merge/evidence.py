@@ -89,10 +89,9 @@ def add_requested_pairs(patients: Patients, numbers: list[bytes]) -> None:
             is_withdrawn = (patients.withdrawals.is_withdrawn((Kind.PATIENT, n)) for n in pair)
             if len(pair) != 2 or all(is_withdrawn):
                 continue
-            # One text is a template, unless it is all that both numbers have.
-            query = "SELECT count(DISTINCT text_digest) FROM notes WHERE unit_id IN (?, ?)"
-            unit_ids = map(patients.find_holder, pair)
-            if text_count > 1 or tables.writer.read_integer(query, *unit_ids) == 1:
+            # One text is a template, unless it is all that the removed patient has.
+            query = "SELECT count(DISTINCT text_digest) FROM notes WHERE unit_id = ?"
+            if text_count > 1 or tables.writer.read_integer(query, unit_id) == 1:
                 patients.add_pair(pair[0], pair[1], Cause.TEXTS)
 
 
