@@ -188,12 +188,53 @@ def test_patient_id_with_identifiers_of_another_system_asks(tmp_path, options):
     assert prepare_patient("c", [*options, "--unique-ids"]) is None
 
 
-@pytest.mark.xfail(strict=True, reason="the file equals an export after a deletion")
-def test_snapshot_that_is_cut_between_two_rows_erases_nothing(tmp_path):
-    rows = [(index, index, f"note {index}") for index in range(30)]
-    store_rows(tmp_path, *rows)
-    prepare_rows(tmp_path, *rows[:-1], options=["--snapshot"])
-    assert len(read_all_notes(tmp_path)) == len(rows)
+def build_rows(indices):
+    return [(index, index, f"note {index}") for index in indices]
+
+
+@pytest.mark.parametrize(("row_count", "lost_count"), [(30, 1), (200, 7), (200, 19)])
+def test_snapshot_that_is_cut_between_two_rows_erases_nothing(tmp_path, row_count, lost_count):
+    store_rows(tmp_path, *(rows := build_rows(range(row_count))))
+    report = prepare_rows(tmp_path, *rows[:-lost_count], options=["--snapshot"])
+    assert len(read_all_notes(tmp_path)) == len(rows) and "as if it were cut" in report["error"]
+    options = ["--snapshot", f"--allow-erasing={lost_count}"]
+    assert store_rows(tmp_path, *rows[:-lost_count], options=options)["absent_count"] == lost_count
+    store_rows(tmp_path, *rows[:-lost_count], options=["--snapshot"])
+
+
+@pytest.mark.parametrize("new_indices", [range(400, 412), range(101, 125, 2)])
+def test_cut_snapshot_is_noticed_after_an_export_of_changes(tmp_path, new_indices):
+    store_rows(tmp_path, *build_rows(indices := range(0, 400, 2)))
+    store_rows(tmp_path, *build_rows(new_indices))
+    rows = build_rows(sorted({*indices, *new_indices}))
+    assert (
+        "as if it were cut" in prepare_rows(tmp_path, *rows[:-10], options=["--snapshot"])["error"]
+    )
+
+
+@pytest.mark.parametrize(
+    "snapshots",
+    [
+        pytest.param([range(100), [*range(99), 100]], id="the newest note is deleted"),
+        pytest.param([range(100), [*range(98), 99]], id="a note near the end is deleted"),
+        pytest.param([range(100), [*range(50, 99), *range(50)]], id="another order"),
+        pytest.param([range(100), range(9, 109), range(18, 109)], id="retention period"),
+        pytest.param(
+            [range(99, 0, -1), range(109, 9, -1), range(109, 18, -1)], id="newest note first"
+        ),
+    ],
+)
+def test_deletions_of_a_complete_snapshot_ask_nothing(tmp_path, snapshots):
+    for indices in snapshots:
+        store_rows(tmp_path, *build_rows(indices), options=["--snapshot"])
+        assert len(read_all_notes(tmp_path)) == len(indices)
+
+
+@pytest.mark.xfail(strict=True, reason="the file equals an export with a retention period")
+def test_cut_snapshot_that_starts_with_its_newest_note_erases_nothing(tmp_path):
+    store_rows(tmp_path, *build_rows(range(30, 0, -1)))
+    prepare_rows(tmp_path, *build_rows(range(31, 1, -1)), options=["--snapshot"])
+    assert "note 1" in read_all_notes(tmp_path)
 
 
 @pytest.mark.parametrize(
