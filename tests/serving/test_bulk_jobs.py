@@ -198,7 +198,7 @@ class SlowSiteClient:
         self._lock, self._answer_count = threading.Lock(), 0
         self._seen_count = -1
 
-    def complete(self, prompt, step):
+    def complete(self, prompt, step, **parameters):
         with self._lock:
             self.now += 50
             if prompt == "0":
@@ -326,3 +326,18 @@ def test_ambiguous_file_is_refused(tmp_path, name, data, message):
     (tmp_path / name).write_bytes(data)
     with pytest.raises(ConfigurationError, match=message):
         read_prompts(tmp_path / name)
+
+
+def test_new_job_selects_again_if_the_site_deletes_its_first_version(start_server, tmp_path):
+    server = start_server()
+    generate = server.inference.generate
+
+    async def generate_and_catch_up(weights, request):
+        async for chunk in generate(weights, request):
+            server.backend.weights = {20: create_weights(20)}
+            yield chunk
+
+    server.inference.generate = generate_and_catch_up
+    (tmp_path / "in.txt").write_text("a\n")
+    assert run_job(server, tmp_path).exit_code == 0
+    assert [row["text"] for row in read_rows(tmp_path)] == ["20:a"]

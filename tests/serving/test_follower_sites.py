@@ -4,13 +4,14 @@ import os
 import socket
 import subprocess
 import sys
+from contextlib import nullcontext
 
 import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from parallax_walk.cli.app import app
-from parallax_walk.errors import ParallaxError
+from parallax_walk.errors import ParallaxError, StorageError
 from parallax_walk.serving import follower as follower_module
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.follower import open_follower
@@ -233,3 +234,27 @@ def test_withdrawal_takes_effect_while_the_users_store_is_damaged(start_server, 
         with pytest.raises(ParallaxError, match=r"cannot use .*min-step"):
             poll_sites(follower)
     assert not vllm.adapters and list_steps(directory) == []
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_version_that_only_an_outdated_site_lists_and_fails_to_export_is_skipped(
+    start_server, tmp_path, monkeypatch, is_kept
+):
+    full, current = start_server(), start_server()
+
+    async def load_weights(version):
+        if version.step == 20:
+            raise StorageError("the disk is full")
+        return current.backend.weights[version.step]
+
+    with open_follower(Client([full.url, current.url], retry_timeout_s=0), tmp_path, 9) as follower:
+        assert poll_sites(follower) == [10]
+        full.backend.load_weights = current.backend.load_weights = load_weights
+        publish_versions(full.backend, 20)
+        publish_versions(current.backend, 30, *[20] * is_kept)
+        with pytest.raises(ParallaxError, match="disk is full"):
+            poll_sites(follower)
+        monkeypatch.setattr(follower_module, "EXPORT_FAILURE_TIMEOUT_S", 0)
+        with pytest.raises(ParallaxError) if is_kept else nullcontext():
+            poll_sites(follower)
+    assert get_latest_step(tmp_path) == (10 if is_kept else 30)

@@ -22,6 +22,8 @@ from parallax_walk.serving.transport import RETRY_INTERVAL_S, SiteError
 MAX_INPUT_BYTES = 1 << 30
 # A job outlasts an outage of all its sites for this long.
 OUTAGE_TIMEOUT_S = 600.0
+# How often a new job selects its version, if the site deletes each before the job can pin it.
+MAX_SELECTION_COUNT = 3
 _ROW_PREFIX = b'{"row":'
 
 
@@ -205,11 +207,18 @@ class BulkJob:
         """Select the version, and fail once for parameters that every row would fail with."""
         probe, parameters = Prompt(prompt="."), dict(self._parameters)
         response_format = parameters.pop("response_format", None)
-        answer = self._send_prompt(window, -1, probe, step, parameters)
-        if response_format is not None:
-            # A whole answer to the probe could violate the schema although no row's does.
-            parameters |= {"response_format": response_format, "max_tokens": 1}
-            self._send_prompt(window, -1, probe, answer.step, parameters)
+        # A whole answer to the probe could violate the schema although no row's does.
+        pinned_parameters = self._parameters | {"max_tokens": 1}
+        for remaining_count in reversed(range(MAX_SELECTION_COUNT)):
+            answer = self._send_prompt(window, -1, probe, step, parameters)
+            try:
+                # Only a pinned read makes the site keep the version.
+                if step is None or response_format is not None:
+                    self._send_prompt(window, -1, probe, answer.step, pinned_parameters)
+                break
+            except SiteError as error:
+                if error.status != 404 or step is not None or not remaining_count:
+                    raise
         return answer
 
     def _read_stored_rows(self) -> None:

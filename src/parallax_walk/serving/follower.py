@@ -1,6 +1,7 @@
 """Keeps a directory, and optionally a vLLM server, at the newest published version."""
 
 import fcntl
+import math
 import operator
 import os
 import shutil
@@ -13,7 +14,7 @@ from typing import Any
 
 import msgspec
 
-from parallax_walk.errors import ConfigurationError, ParallaxError, StorageError
+from parallax_walk.errors import ConfigurationError, ParallaxError, ReadRefusedError, StorageError
 from parallax_walk.serving.client import Client, SiteVersions, read_weights_hashes
 from parallax_walk.serving.durable_files import (
     WORK_DIRECTORY_NAME,
@@ -31,6 +32,8 @@ LINK_NAME = "latest"
 SITE_POLL_TIMEOUT_S = 5.0
 # The longest wait for a site to fetch a version that precedes the listed ones.
 PENDING_VERSION_TIMEOUT_S = 600.0
+# The longest wait for a version that only outdated sites list, if they all fail to export it.
+EXPORT_FAILURE_TIMEOUT_S = 30.0
 
 
 class FollowerState(msgspec.Struct):
@@ -71,6 +74,8 @@ class Follower:
         self._has_reached_min_step = False
         # When the wait for each pending step started.
         self._pending_times: dict[int, float] = {}
+        # When the export of a version that no current site lists first failed since a delivery.
+        self._failed_at = math.inf
         self._state = FollowerState("")
         if self._state_path.exists():
             try:
@@ -206,9 +211,26 @@ class Follower:
                 )
             state.run = run
             self._client.prefer_site(url)
-            self._deliver_version(step)
-            self._has_reached_min_step = True
-            yield step
+            try:
+                self._deliver_version(step)
+            except (SiteError, ReadRefusedError):
+                if not self._should_skip_step(sites, step, steps[-1]):
+                    raise
+            else:
+                self._has_reached_min_step, self._failed_at = True, math.inf
+                yield step
+
+    def _should_skip_step(
+        self, sites: dict[str, SiteVersions], step: int, newest_step: int
+    ) -> bool:
+        """A site whose disk is full lists old versions for good, and cannot export them."""
+        if any(
+            {step, newest_step} <= {item.step for item in site.versions.data}
+            for site in sites.values()
+        ):
+            return False
+        self._failed_at = min(self._failed_at, now := time.monotonic())
+        return now - self._failed_at >= EXPORT_FAILURE_TIMEOUT_S
 
     def _should_wait_for_pending(self, sites: dict[str, SiteVersions], next_step: int) -> bool:
         """A site that was down fetches the newest version first, and then those before it."""
