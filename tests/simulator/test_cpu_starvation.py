@@ -1,5 +1,6 @@
 """An overload ends with its cause. Work has a cost of CPU time here, and the checker is on."""
 
+import math
 from itertools import cycle
 
 import pytest
@@ -49,3 +50,22 @@ def test_rate_falls_with_the_cpu_time_and_returns_with_it(target):
     assert measure_rate(simulation, 5) >= 0.8 * full_rate
     chosen = simulation.checker.chosen
     assert all(x.hash in simulation.checker.saved for x in chosen[:-60] if x.visit)
+
+
+def test_links_that_seemed_slow_in_a_shortage_keep_no_site_off_the_route():
+    options = {"link_offsets": (1, 2, 5), "link_mbit_s": 100, "parameter_count": 20_000}
+    simulation = ScriptedSimulation(12, 1, lookahead_depth=6, walk=WalkSettings(), **options)
+    loop, checker = simulation.loop, simulation.checker
+    topology = simulation.hosts[0].engine.context.topology
+
+    def list_slow_sites():
+        return [site for site in simulation.sites if topology.get_measured_rate(site) < math.inf]
+
+    loop.run_for(3)
+    set_core_count(simulation, simulation.sites, 0.004)
+    loop.run_for(40)
+    assert list_slow_sites()
+    set_core_count(simulation, simulation.sites, math.inf)
+    assert loop.run_until(lambda: not (list_slow_sites() or simulation.list_excluded_sites()), 15)
+    position = checker.chosen[-1].position
+    assert loop.run_until(lambda: min(checker.last_update_positions) > position, 10)

@@ -95,7 +95,7 @@ class Network:
     def receive_frame(self, neighbor: int, frame: bytes) -> None:
         try:
             sent_at = self._router.receive_frame(frame, self._deliver_payload)
-            if sent_at is not None and (rate := self._expected_rates.get(neighbor)):
+            if sent_at is not None and (rate := self.expected_rates.get(neighbor)):
                 self.throughput.record_frame(neighbor, sent_at, len(frame) / rate, len(frame))
         except (InvalidMessageError, CorruptDataError) as error:
             self._host.log_event(events.MessageRejected(neighbor=neighbor, cause=str(error)))
@@ -322,7 +322,8 @@ class Network:
         self._path_rates = None
         self.slowest_bytes_per_s = min(get_slow_rate(edges), get_fastest_rate(edges[self.site]))
         max_rate = MAX_EXPECTED_RATE_RATIO * self.slowest_bytes_per_s
-        self._expected_rates = {x.neighbor: min(x.bytes_per_s, max_rate) for x in edges[self.site]}
+        # By neighbor, the bytes per second against which its link is measured.
+        self.expected_rates = {x.neighbor: min(x.bytes_per_s, max_rate) for x in edges[self.site]}
 
 
 def _get_first_path(branch: Branch) -> Branch:

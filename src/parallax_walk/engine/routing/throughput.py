@@ -51,6 +51,8 @@ class _Link:
     late_at: float = -math.inf
     expires_at: float = -math.inf
     lifetime_s: float = LIFETIME_S
+    # The first measurement since the link was last fast for LIFETIME_S.
+    slow_since: float = math.inf
 
 
 class ThroughputMonitor:
@@ -76,6 +78,18 @@ class ThroughputMonitor:
         """Return when the measured rate from `neighbor` expires without new evidence."""
         link = self._links.get(neighbor)
         return link.expires_at if link else math.inf
+
+    def get_slow_duration_s(self, neighbor: int) -> float:
+        """Return for how long the link from `neighbor` has been slow, with brief interruptions."""
+        link = self._links.get(neighbor)
+        return max(0.0, self._clock.get_time() - link.slow_since) if link else 0.0
+
+    def withdraw_rate(self, neighbor: int) -> None:
+        """End the measured rate from `neighbor` now."""
+        if self._rates.pop(neighbor, None) is not None:
+            link = self._links[neighbor]
+            link.expires_at = min(link.expires_at, self._clock.get_time())
+            self.slow_links = tuple(sorted(self._rates.items()))
 
     def has_new_single_link(self) -> bool:
         """Return whether one link, which paths avoid from now on, explains a recent delay."""
@@ -119,6 +133,7 @@ class ThroughputMonitor:
             link.lifetime_s = (
                 min(2 * link.lifetime_s, MAX_LIFETIME_S) if is_repeated else LIFETIME_S
             )
+            link.slow_since = link.slow_since if is_repeated else now
             self._clock.call_later(link.lifetime_s, lambda: self._expire_rate(neighbor, link))
             self._rates[neighbor], self._measured_at = bytes_per_s, now
             self.slow_links = tuple(sorted(self._rates.items()))
@@ -128,5 +143,4 @@ class ThroughputMonitor:
         if (remaining_s := link.expires_at - self._clock.get_time()) > 1:
             self._clock.call_later(remaining_s, lambda: self._expire_rate(neighbor, link))
         else:
-            del self._rates[neighbor]
-            self.slow_links = tuple(sorted(self._rates.items()))
+            self.withdraw_rate(neighbor)
