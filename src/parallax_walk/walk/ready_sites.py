@@ -47,7 +47,7 @@ def iterate_candidates(
 def count_overtaking_sites(state: WalkState, orders: TourOrders, trainable: int, site: int) -> int:
     """Return how many sites follow `site` on the tour, and have had their turns in its round."""
     walk_round = get_next_round(state, site)
-    served = state.planned if walk_round == state.route_rounds[-1] else trainable
+    served = trainable & state.planned if walk_round == state.route_rounds[-1] else trainable
     for other, other_round in zip(state.route, state.route_rounds, strict=True):
         if other_round == walk_round:
             served &= ~(1 << other)

@@ -40,6 +40,8 @@ MIN_HOLDING_DEPTH = 8
 # Below it, the token goes to the tour's next site if none has a result. That site has started in
 # time only if its previous turn, however late, was a few turnarounds ago.
 MIN_REORDERING_ROUND_RATIO = 4
+# A node that returns needs this long to rejoin, load its model and get its first weights.
+START_UP_S = 15.0
 
 
 class Schedule:
@@ -208,7 +210,8 @@ class Schedule:
                 tours = plan_tours(walk, len(manifest.sites), length, 2 * self.depth, parent.hash)
         else:
             limits = plan_run_limits(manifest, view, walk, parent)
-        walk, size = dataclasses.replace(walk, tours=tours), parent.diff_size
+        planned = walk.planned | self._find_late_sites(walk, view)
+        walk, size = dataclasses.replace(walk, tours=tours, planned=planned), parent.diff_size
         child = repair_walk(
             walk, view, context.site, policy, size, parent.hash, ends_turn, limits, orders
         )
@@ -224,6 +227,25 @@ class Schedule:
             return child
         holder = self._choose_holder(child, 0, view)
         return child if holder is None else promote_site(child, holder)
+
+    def _find_late_sites(self, walk: WalkState, view: NetworkView) -> int:
+        """Return the mask of the absent sites that could have no result before the round ends.
+
+        They join the next round. Otherwise all results of that round would wait for their passes.
+        """
+        is_sweep = self._context.manifest.walk.policy == "sweep"
+        has_begun = bool(walk.route) and walk.route_rounds[-1] == walk.round
+        if not (is_sweep and self.depth and has_begun and view.has_majority):
+            return 0
+        pending_count = (create_site_mask(view.trainable) & ~walk.planned).bit_count()
+        if (len(walk.route) + pending_count) * self.interval_s > START_UP_S + self.turnaround_s:
+            return 0
+        known = self._context.topology.advertisements
+        return sum(
+            1 << site
+            for site in view.members - view.durable
+            if site not in view.reachable or known[site].is_catching_up
+        )
 
     def _choose_holder(
         self, walk: WalkState, route_index: int, view: NetworkView | None = None
