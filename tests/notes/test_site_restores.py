@@ -1,5 +1,7 @@
 """A removal outlives a move and a restore, and only a real doubt stops the node."""
 
+import contextlib
+import filecmp
 import os
 import shutil
 from pathlib import Path
@@ -7,8 +9,9 @@ from pathlib import Path
 import pytest
 
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.notes.store import markers, writer
 from parallax_walk.notes.store.database import NotesDatabase
-from parallax_walk.notes.withdrawals import markers, restores
+from parallax_walk.notes.withdrawals import restores
 from tests.notes.note_files import run_data_command, run_prepare, run_remove
 from tests.notes.test_backups import NIGHT, prepare_export
 from tests.notes.test_withdrawals import open_site_notes, read_training_notes
@@ -109,6 +112,54 @@ def test_restore_into_the_existing_files_is_no_change_of_mode(private_site, dire
     for path in backup.rglob("*"):
         if path.is_file() and not path.name.startswith("marker"):
             shutil.copy2(path, private_site / path.relative_to(backup))
+    with pytest.raises(ConfigurationError, match="--confirm-restore"):
+        read_notes(private_site)
+
+
+def test_refused_import_keeps_a_change_of_mode_from_counting_as_a_restore(private_site):
+    assert run_prepare(private_site, "b.csv", b"mrn,note_id,text\n1,9,a\n1,9,b\n")["error"]
+    for path in private_site.rglob("*"):
+        path.chmod(path.stat().st_mode | 0o040)
+    assert len(read_notes(private_site)) == 2
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_marker_does_not_vouch_for_a_restore_after_a_removal_by_release_0_6_0(
+    private_site, monkeypatch, is_in_place
+):
+    run_remove(private_site, "--patient=unknown")
+    backup = shutil.copytree(private_site, private_site.with_name("backup"))
+    with monkeypatch.context() as release:
+        release.setattr(writer.StoreWriter, "create_marker", lambda self: None)
+        release.setattr(writer, "preserve_marker", contextlib.nullcontext)
+        run_remove(private_site, "--patient=eAbC3")
+    for path in filter(Path.is_file, backup.rglob("*")):
+        if not filecmp.cmp(path, target := private_site / path.relative_to(backup)):
+            if not is_in_place:
+                target.unlink()
+            shutil.copy2(path, target)
+    assert "--confirm-restore" in run_data_command("erase", private_site / "out")["error"]
+    with pytest.raises(ConfigurationError, match="--confirm-restore"):
+        read_notes(private_site)
+
+
+@pytest.mark.parametrize("has_earlier_removal", [False, True])
+@pytest.mark.parametrize(
+    "skips_unchanged_files",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the store is intact"))],
+)
+def test_restore_after_a_removal_in_another_directory_is_noticed(
+    private_site, has_earlier_removal, skips_unchanged_files
+):
+    run_prepare(private_site, "a.csv", None, output="other")
+    if has_earlier_removal:
+        run_remove(private_site, "--patient=unknown")
+    backup = shutil.copytree(private_site, private_site.with_name("backup"))
+    run_data_command("remove", private_site / "other", "--patient=eAbC3")
+    for path in filter(Path.is_file, backup.rglob("*")):
+        target = private_site / path.relative_to(backup)
+        if not (skips_unchanged_files and target.exists() and filecmp.cmp(path, target)):
+            shutil.copy2(path, target)
     with pytest.raises(ConfigurationError, match="--confirm-restore"):
         read_notes(private_site)
 

@@ -17,7 +17,7 @@ from parallax_walk.notes.store.database import NOTES_FORMAT_VERSION
 from parallax_walk.notes.store.sources import Source, read_sources
 from parallax_walk.notes.store.tables import NoteTables
 from parallax_walk.notes.store.writer import StoreWriter
-from parallax_walk.notes.withdrawals import markers, relocation, removal_times, restores, site_list
+from parallax_walk.notes.withdrawals import relocation, removal_times, restores, site_list
 from parallax_walk.notes.withdrawals.entries import Withdrawals
 from parallax_walk.notes.withdrawals.site_files import find_local_lists
 
@@ -67,7 +67,7 @@ class SiteNoteStore(NoteStore):
         with contextlib.closing(StoreWriter(self.directory, NODE_LOCK_TIMEOUT_S)) as writer:
             with writer.open_transaction():
                 publish_notes(_apply_lists(open_tables(writer), self._list_path))
-                markers.create_marker(writer)
+                writer.create_marker()
             site_list.update_list(writer, self._list_path)
 
 

@@ -43,9 +43,9 @@ def add_revision(connection: sqlite3.Connection, path: Path, is_log_applied: boo
     revisions = {current_revision, new_revision, *(() if is_log_applied else _read_revisions(path))}
     content = b"".join(revision.to_bytes(_REVISION_BYTES) for revision in revisions)
     try:
-        write_file(_get_revisions_path(path), content, mode=0o600)
+        write_file(get_revisions_path(path), content, mode=0o600)
     except OSError as error:
-        raise StorageError(f"cannot use {_get_revisions_path(path)}: {error}") from None
+        raise StorageError(f"cannot use {get_revisions_path(path)}: {error}") from None
     connection.execute(f"PRAGMA application_id = {new_revision}")
 
 
@@ -124,13 +124,13 @@ def _read_frames(path: Path) -> Iterator[tuple[int, int, int]]:
             offset += _FRAME_HEADER_BYTES + page_size
 
 
-def _get_revisions_path(path: Path) -> Path:
+def get_revisions_path(path: Path) -> Path:
     return path.with_name(f"{path.name}-revisions")
 
 
 def _read_revisions(path: Path) -> set[int]:
     try:
-        content = _get_revisions_path(path).read_bytes()
+        content = get_revisions_path(path).read_bytes()
     except (FileNotFoundError, PermissionError):
         return set()
     offsets = range(0, len(content), _REVISION_BYTES)

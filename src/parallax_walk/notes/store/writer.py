@@ -12,6 +12,7 @@ from pathlib import Path
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.store.database import DATABASE_NAME, NotesDatabase
 from parallax_walk.notes.store.log_revisions import add_revision
+from parallax_walk.notes.store.markers import MARKER_SETTING, preserve_marker, replace_marker
 
 WRITER_CACHE_KIB, STAGING_CACHE_KIB = 96 * 1024, 32 * 1024
 # VACUUM has a cache of this size for each database that it opens, and for sorting.
@@ -65,7 +66,8 @@ class StoreWriter(NotesDatabase):
             with self._connection:
                 self.execute("BEGIN IMMEDIATE")
                 is_log_applied = not is_busy and applied_count == frame_count
-                add_revision(self._connection, self._path, is_log_applied)
+                with preserve_marker(self.directory):
+                    add_revision(self._connection, self._path, is_log_applied)
                 yield
             # The transaction is committed, and the next one repeats this if the disk is full.
             with contextlib.suppress(sqlite3.OperationalError):
@@ -77,6 +79,10 @@ class StoreWriter(NotesDatabase):
     def record_command(self) -> None:
         """Let readers detect a command without learning whether it changed any note."""
         self.write_setting("command_id", secrets.randbits(62))
+
+    def create_marker(self) -> None:
+        """Call it in a transaction on a store that has every withdrawal."""
+        self.write_setting(MARKER_SETTING, replace_marker(self.directory))
 
     def overwrite_text(self, note_id: int) -> None:
         """The old page stays in the database file until `erase_deleted_notes`."""

@@ -14,6 +14,7 @@ from parallax_walk.errors import ParallaxError
 from parallax_walk.notes.digests import KEY_BYTES
 from parallax_walk.notes.early_results import list_signal_paths
 from parallax_walk.notes.store.database import DATABASE_NAME, NotesDatabase
+from parallax_walk.notes.store.markers import is_restored_after_marker
 from parallax_walk.notes.store.writer import hold_directory_lock
 from parallax_walk.notes.withdrawals.entries import Kind, Withdrawals
 from parallax_walk.storage.files import write_file
@@ -70,6 +71,14 @@ def read_signaled_time_ms(directory: Path, list_path: Path) -> int:
     """Return the time of the newest removal without opening a database, or 0."""
     paths = list_signal_paths(directory, list_path, is_removal=True)
     return max((time_ms for path in paths for time_ms in _read_times_ms(path)), default=0)
+
+
+def has_foreign_removal(store: NotesDatabase, list_path: Path) -> bool:
+    """Whether a signal shows a removal that `store` lacks, as one in another directory."""
+    paths = list_signal_paths(store.directory, list_path, is_removal=True)
+    is_restored = any(is_restored_after_marker(path, store.directory) for path in paths)
+    signaled_ms = read_signaled_time_ms(store.directory, list_path)
+    return is_restored or signaled_ms > read_newest_time_ms(store)
 
 
 def has_unsignaled_removal(store: NotesDatabase, list_path: Path) -> bool:

@@ -18,9 +18,10 @@ from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.digests import KEY_BYTES, KEY_FILE_NAME
 from parallax_walk.notes.store.database import DATABASE_NAME, NotesDatabase
+from parallax_walk.notes.store.markers import has_latest_marker
 from parallax_walk.notes.store.writer import StoreWriter
 from parallax_walk.notes.withdrawals.entries import Kind
-from parallax_walk.notes.withdrawals.markers import create_marker, has_latest_marker
+from parallax_walk.notes.withdrawals.removal_times import has_foreign_removal
 from parallax_walk.notes.withdrawals.site_files import find_local_lists, get_withdrawals_path
 from parallax_walk.notes.withdrawals.site_list import (
     get_copy_directory,
@@ -59,7 +60,9 @@ def is_restore_unconfirmed(store: NotesDatabase, list_path: Path) -> bool:
         if time in times and not _is_backdated(path)
     }
     copies = set(find_copies(store, list_path))
-    if not times or intact_paths - copies or has_latest_marker(store):
+    if not times or intact_paths - copies:
+        return False
+    if has_latest_marker(store) and not has_foreign_removal(store, list_path):
         return False
     return not intact_paths or _has_other_withdrawals(store, list_path, copies)
 
@@ -81,7 +84,7 @@ def record_key_times(writer: StoreWriter, list_path: Path) -> None:
         writer.write_setting(_DIRECTORY_SETTING, b"\0".join(directories))
     times = sorted({time for time, _ in _read_key_times(writer, list_path)})
     writer.write_setting(_TIMES_SETTING, msgspec.json.encode(times))
-    create_marker(writer)
+    writer.create_marker()
 
 
 def _has_other_withdrawals(store: NotesDatabase, list_path: Path, copies: set[Path]) -> bool:
