@@ -18,6 +18,6 @@ or the depth or the update limit is lower. That depends only on the two manifest
 | Another grid, or a lower limit or depth | The acceptors would refuse the update, or it would move every weight back to the old grid |
 | Another guarantee or share | The site would release, under the new manifest, what that may forbid |
 | A turn that is late by twice the bound on the wait | The gradient is far older than the depth for which the rate was chosen |
-| A restart | Not built. The result would have to be stored with fsync, and checked at the start against every data command, restore and change of consent that the stopped node has missed. A mistake there releases an erased note's gradient, and the gain is one visit in the 1,000 that a budget is planned for |
+| A restart | It was [fixed later](restart-dropped-a-charged-visit.md), except for a crash during the visit |
 
 **Tests.** `tests/simulator/test_dropped_visits.py`. `test_stalled_walk_drops_its_results_and_trains_no_more` required the drop. It now requires it only without privacy, and forbids it with privacy.

@@ -47,7 +47,7 @@ def create_trainer(consortium):
     consent = Mock(get_refusal=lambda manifest: None, get_privacy_objection=lambda manifest: None)
     clock = consortium.hosts[0].clock
     return WorkerTrainer(
-        client, clock, consent, consortium.manifest, consortium.backup, Mock()
+        client, clock, consent, consortium.manifest, consortium.backup, Mock(), Mock()
     ), client
 
 

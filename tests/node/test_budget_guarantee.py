@@ -50,7 +50,7 @@ class EnrolledSite:
         self.client, scheduler = Mock(error=None), Mock(call_later=lambda _, call: call())
         self.has_early_visit, monitor = False, Mock(has_early_visit=lambda: self.has_early_visit)
         self.trainer = WorkerTrainer(
-            self.client, scheduler, self.consent, self.manifest, backup, monitor
+            self.client, scheduler, self.consent, self.manifest, backup, monitor, Mock()
         )
 
     def run_jobs(self):

@@ -23,7 +23,7 @@ def test_next_worker_gets_the_added_hashes(tmp_path, monkeypatch):
         AsyncioHost(config, Mock()),
         trainer_client.TrainerClient(config, manifest.model, Mock()),
     )
-    host.trainer = WorkerTrainer(client, Mock(), Mock(), manifest, Mock(), Mock())
+    host.trainer = WorkerTrainer(client, Mock(), Mock(), manifest, Mock(), Mock(), Mock())
     model = replace(manifest.model, file_hashes={"shard.bin": "00"})
     host.apply_manifest(replace(manifest, model=model))
     client._start_worker()

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from parallax_walk.engine.visits.outcome import OVERDUE_MESSAGE
 from parallax_walk.errors import WorkerError
 from parallax_walk.walk.state import decode_walk_state
-from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 SITE_COUNT = 7
@@ -93,19 +92,94 @@ def test_only_a_change_that_affects_a_result_drops_it(
     assert not list_causes(events, "diff_rejected")
 
 
-@expect_failure("a result is only in the memory of its process")
-def test_charged_result_outlives_a_restart():
+def list_site_events(events, site):
+    return [event for author, event, _ in events if author == site and "early_visit" in event]
+
+
+def get_spent_cost(simulation, site):
+    settings = simulation.manifest.training.privacy
+    return simulation.hosts[site].budget.get_spent_cost("training", settings)
+
+
+@pytest.mark.parametrize("is_reboot", [False, True])
+def test_charged_result_outlives_a_restart(is_reboot):
     simulation, events = create_simulation()
     resume_walk = simulation.authority.pause_walk()
     simulation.loop.run_for(5)
     site, *_ = list_sites_with_visits(simulation)
-    simulation.stop_sites([site])
-    simulation.start_site(site)
-    simulation.loop.run_for(5)
-    check_known_bug(site in list_sites_with_visits(simulation))
+    _, result = simulation.machines[site].disk.stored_visit
+    for _ in range(2):
+        (simulation.cut_power if is_reboot else simulation.stop_sites)([site])
+        simulation.start_site(site)
+        simulation.loop.run_for(5)
+        assert site in list_sites_with_visits(simulation)
     resume_walk()
     simulation.wait_for_saves(2 * SITE_COUNT)
     assert not list_causes(events, "early_visit_dropped")
+    # The simulated loss is random, so it identifies a result.
+    visits = [record.visit for record in simulation.checker.chosen if record.visit]
+    assert [visit.loss for visit in visits].count(result.visit.loss) == 1
+
+
+def test_committed_result_is_not_resumed_from_an_image():
+    simulation, events = create_simulation()
+    disk = simulation.machines[0].disk
+    assert simulation.loop.run_until(lambda: disk.stored_visit, 30)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(2 * SITE_COUNT)
+    simulation.restore_sites([0], backups, "block_and_reboot")
+    events.clear()
+    simulation.start_site(0)
+    assert simulation.loop.run_until(lambda: list_site_events(events, 0), 60)
+    assert list_site_events(events, 0) == ["early_visit_started"]
+
+
+@pytest.mark.parametrize("cause", ["settings", "trainer"])
+def test_resumed_result_is_checked_like_any_other(cause):
+    simulation, events = create_simulation()
+    resume_walk = simulation.authority.pause_walk()
+    simulation.loop.run_for(5)
+    site, *_ = list_sites_with_visits(simulation)
+    _, result = simulation.machines[site].disk.stored_visit
+    simulation.stop_sites([site])
+    if cause == "settings":
+        manifest = simulation.manifest
+        privacy = replace(manifest.training.privacy, epsilon=7.0)
+        training = replace(manifest.training, privacy=privacy)
+        simulation.sign_manifest(replace(manifest, serial=manifest.serial + 1, training=training))
+        simulation.install_newest_manifest(simulation.list_others([site])[0])
+        simulation.loop.run_for(5)
+    simulation.start_site(site)
+    events.clear()
+    if cause == "trainer":
+        host = simulation.hosts[site]
+        resume_visit = host.trainer.resume_visit
+        host.trainer.resume_visit = lambda callback: resume_visit(lambda _: callback(None))
+    simulation.loop.run_for(5)
+    assert list_site_events(events, site) == ["early_visit_dropped"]
+    assert simulation.machines[site].disk.stored_visit is None
+    resume_walk()
+    simulation.wait_for_saves(2 * SITE_COUNT)
+    assert all(x.visit.loss != result.visit.loss for x in simulation.checker.chosen if x.visit)
+
+
+def test_stop_waits_for_a_charged_visit_and_forfeits_nothing():
+    simulation, events = create_simulation()
+    host, disk = simulation.hosts[0], simulation.machines[0].disk
+    assert simulation.loop.run_until(lambda: host.budget_backup.awaits_early_result, 30)
+    # The walk then stays within the bound on the result's age.
+    simulation.get_visit_s = lambda site: 5.0
+    host.engine.drain()
+    assert simulation.loop.run_until(lambda: not host.budget_backup.awaits_early_result, 30)
+    assert disk.stored_visit is not None
+    simulation.loop.run_for(1)
+    spent_cost = get_spent_cost(simulation, 0)
+    simulation.cut_power([0])
+    events.clear()
+    simulation.start_site(0)
+    assert simulation.loop.run_until(lambda: list_site_events(events, 0), 30)
+    assert list_site_events(events, 0) == ["early_visit_resumed"]
+    assert get_spent_cost(simulation, 0) == spent_cost
 
 
 def test_partition_does_not_lengthen_the_resend_timeout_of_a_diff():

@@ -108,6 +108,10 @@ class EarlyVisitStarted(Event, frozen=True):
     max_age: int
 
 
+class EarlyVisitResumed(Event, frozen=True):
+    step: int
+
+
 class EarlyVisitDropped(Event, frozen=True):
     step: int
     cause: str

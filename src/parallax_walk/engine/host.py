@@ -17,6 +17,7 @@ from parallax_walk.protocol.versions import Measurement
 from parallax_walk.storage.store import Store
 from parallax_walk.training.contribution import Contribution
 from parallax_walk.training.depth_control import Origin
+from parallax_walk.training.stored_visit import StoredVisit
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 
 T = TypeVar("T")
@@ -87,6 +88,17 @@ class Trainer(Protocol):
 
         The update will be added to weights that are up to `age` updates newer.
         """
+
+    def store_visit(self, stored: StoredVisit, result: TrainedUpdate) -> None:
+        """Keep the newest visit's charged `result` for the next process, until a visit starts."""
+
+    def delete_stored_visit(self) -> None: ...
+
+    def get_stored_visit(self) -> StoredVisit | None:
+        """Return what an earlier process stored, until a visit starts or resumes."""
+
+    def resume_visit(self, callback: Callable[[TrainedUpdate | None], None]) -> None:
+        """Report the stored result, or None if the site's files no longer allow its release."""
 
 
 class Evaluator(Protocol):

@@ -104,6 +104,8 @@ class BudgetBackup:
         # The reservation as it was before the first request of this process.
         self._reading: Reading | None = None
         self._has_requested = self._is_closed = False
+        # Whether a visit may have been charged, and has not passed on its result.
+        self.is_visit_running = False
         self._reading_deadline = math.inf
         self._awaited_splits: list[Sequence[Split]] = []
         self._waiting_visit: tuple[int, Callable[[], None]] | None = None
@@ -130,6 +132,14 @@ class BudgetBackup:
         if self.storage_error or self.is_verified or not self.manifest.training.privacy.enabled:
             return False
         return self._result is None or not self._result.needs_declaration
+
+    @property
+    def awaits_early_result(self) -> bool:
+        """Whether a stop should wait for a charged visit, whose result the next process can use."""
+        context = self._context
+        if self._is_closed or not (self.is_visit_running and context.has_early_visit):
+            return False
+        return not self._reservations.is_result_waiting or context.can_witness(self._replica.anchor)
 
     def get_status(self) -> BudgetStatus | None:
         """Return the status as of the last exchange, or None without privacy or an exchange."""
@@ -244,8 +254,9 @@ class BudgetBackup:
 
     def _poll_reservation(self) -> None:
         reading = self._read_reservation()
-        if (reading, self._context.is_draining) != (self._reading, self._is_closed):
-            self._reading, self._is_closed = reading, self._context.is_draining
+        is_closed = self._context.is_draining and not self.awaits_early_result
+        if (reading, is_closed) != (self._reading, self._is_closed):
+            self._reading, self._is_closed = reading, is_closed
             self.request_exchange()
         elif self._started_at is None and any(
             map(self._is_spending_reserved, self._awaited_splits)

@@ -30,6 +30,7 @@ from parallax_walk.node.logs import configure_logging
 from parallax_walk.node.removal_backup import start_removal_backup
 from parallax_walk.node.removal_monitor import create_removal_monitor
 from parallax_walk.node.trainer import WorkerTrainer
+from parallax_walk.node.visit_file import VisitFile
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.overlay.manifest_exchange import ManifestExchange
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
@@ -104,7 +105,10 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         )
         backup.on_restore = trainer_client.clear_refusal
         monitor = create_removal_monitor(config.notes, site)
-        host.trainer = WorkerTrainer(trainer_client, host.clock, consent, manifest, backup, monitor)
+        visit_file = VisitFile(Path(config.state_directory), manifest.genesis.hash, host.clock)
+        host.trainer = WorkerTrainer(
+            trainer_client, host.clock, consent, manifest, backup, monitor, visit_file
+        )
         host.links = LinkLayer(
             config,
             manifest,
@@ -140,7 +144,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         gc.collect()
         gc.freeze()
         await stop_requested.wait()
-        await _drain_site(site, host.links)
+        await _drain_site(site, host.links, backup)
 
 
 def _follow_protocol_level(site: SiteEngine, host: AsyncioHost) -> None:
@@ -196,8 +200,13 @@ def _close_host(host: AsyncioHost) -> None:
         timer.cancel()
 
 
-async def _drain_site(site: SiteEngine, links: LinkLayer) -> None:
+async def _drain_site(site: SiteEngine, links: LinkLayer, backup: BudgetBackup) -> None:
     site.drain()
+    if backup.awaits_early_result:
+        visit_timeout_s = site.context.manifest.walk.visit_deadline_s + timeouts.VISIT_MARGIN_S
+        with suppress(TimeoutError):
+            await wait_until(lambda: not backup.awaits_early_result, visit_timeout_s)
+        site.request_poll()
     await asyncio.sleep(ANNOUNCEMENT_DELAY_S)
     active_at = time.monotonic()
 

@@ -5,6 +5,7 @@ import math
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from pathlib import Path
 
 from parallax_walk.config.notes_config import NotesConfig
@@ -14,7 +15,9 @@ from parallax_walk.engine.visits.lookahead import LIFETIME_DEADLINE_COUNT
 from parallax_walk.errors import WorkerError
 from parallax_walk.notes.early_results import WAIT_TIMEOUT_S, hold_visit_lock, list_signal_paths
 from parallax_walk.notes.store.database import DATABASE_NAME
+from parallax_walk.notes.withdrawals.removal_times import read_known_time_ms
 from parallax_walk.notes.withdrawals.site_files import find_local_lists, get_withdrawals_path
+from parallax_walk.protocol.records import compute_hash
 from parallax_walk.threads import THREAD_LIMIT_MESSAGE
 
 POLL_INTERVAL_S = 0.1
@@ -43,6 +46,9 @@ class RemovalMonitor:
         self._overdue_at = math.inf
         # Held by the thread that has the lock file open.
         self._file_lock = threading.Lock()
+        # A digest as of the last `start_monitoring`. Every data command changes it, whatever
+        # the notes are, and so does a removal that only the neighbors remember.
+        self.notes_state: Future[bytes] = Future()
 
     @property
     def has_removal(self) -> bool:
@@ -58,6 +64,8 @@ class RemovalMonitor:
         self._is_stopped = is_stopped = threading.Event()
         self._is_changed = is_changed = threading.Event()
         self._overdue_at = math.inf
+        notes_state: Future[bytes] = Future()
+        self.notes_state = notes_state
         start_time, deadline = time.time(), time.monotonic() + duration_s
 
         def poll_signals(directory: Path) -> None:
@@ -66,6 +74,7 @@ class RemovalMonitor:
             with contextlib.ExitStack() as locks:
                 locks.enter_context(self._file_lock)
                 locks.enter_context(hold_visit_lock(directory, start_time))
+                notes_state.set_result(self._read_notes_state(directory))
                 while not is_stopped.wait(POLL_INTERVAL_S) and time.monotonic() < deadline:
                     # Every command writes the database, whether or not it changes a note.
                     if self._read_write_times(directory, is_private) != initial_times or (
@@ -77,7 +86,9 @@ class RemovalMonitor:
                     if not self.has_early_visit():
                         locks.close()
 
-        if self._config.directory is not None:
+        if self._config.directory is None:
+            notes_state.set_result(compute_hash(repr(self._config.synthetic).encode()))
+        else:
             arguments = [Path(self._config.directory)]
             try:
                 threading.Thread(target=poll_signals, args=arguments, daemon=True).start()
@@ -89,6 +100,20 @@ class RemovalMonitor:
         self._overdue_at = time.monotonic() + MAX_RESULT_WAIT_S
         if not has_update:
             self._is_stopped.set()
+
+    def _read_notes_state(self, directory: Path) -> bytes:
+        # A command that was killed after its commit leaves only the write-ahead log.
+        log_size = 0
+        with contextlib.suppress(OSError):
+            log_size = (directory / f"{DATABASE_NAME}-wal").stat().st_size
+        state = (
+            str(directory),
+            _read_write_time(directory / DATABASE_NAME),
+            log_size,
+            sorted(self._read_write_times(directory, is_private=True).values()),
+            read_known_time_ms(directory, get_withdrawals_path(self._config)),
+        )
+        return compute_hash(repr(state).encode())
 
     def _read_write_times(self, directory: Path, is_private: bool) -> dict[Path, int]:
         list_paths, times = [get_withdrawals_path(self._config)], {}

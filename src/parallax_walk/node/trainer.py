@@ -17,9 +17,12 @@ from parallax_walk.node.budget_backup import POLL_INTERVAL_S, BudgetBackup
 from parallax_walk.node.consent import Consent
 from parallax_walk.node.removal_monitor import RemovalMonitor
 from parallax_walk.node.scheduler import Scheduler
+from parallax_walk.node.visit_file import FileContent, VisitFile
 from parallax_walk.training.contribution import BudgetStatus, Contribution
 from parallax_walk.training.depth_control import Origin
+from parallax_walk.training.stored_visit import StoredVisit
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
+from parallax_walk.waiting import wait_until
 from parallax_walk.workers.trainer_client import TrainerClient, VisitCallback
 
 # A step is charged while its passes run, so reserving its cost need not delay the handoff.
@@ -27,6 +30,8 @@ from parallax_walk.workers.trainer_client import TrainerClient, VisitCallback
 CHARGE_POLL_INTERVAL_S, CHARGE_POLL_GROWTH = 0.1, 1.5
 # The node's start waits this long for the budget files, so that its first status has the budget.
 FIRST_EXCHANGE_TIMEOUT_S = 3.0
+# The node's start and its stop wait this long for the file of an early result.
+VISIT_FILE_TIMEOUT_S = 3.0
 
 
 class PrivateVisit:
@@ -47,7 +52,11 @@ class PrivateVisit:
         # The newest output that waits for the announcement. It includes every earlier one.
         self._pending_output: Callable[[], None] | None = None
         # A visit that is no longer running passes on nothing.
-        self.is_running = True
+        self.is_running = backup.is_visit_running = True
+
+    def stop_visit(self) -> None:
+        if self.is_running:
+            self.is_running = self._backup.is_visit_running = False
 
     def report_deltas(self, update: Update, ready_count: int) -> None:
         if not self._is_announced:
@@ -57,7 +66,7 @@ class PrivateVisit:
 
     def finish_visit(self, result: TrainedUpdate | ParallaxError) -> None:
         if self._is_announced:
-            self.is_running = False
+            self.stop_visit()
             self._callback(self._error or result)
             return
         if isinstance(result, ParallaxError):
@@ -89,7 +98,10 @@ class WorkerTrainer:
         manifest: Manifest,
         backup: BudgetBackup,
         removal_monitor: RemovalMonitor,
+        visit_file: VisitFile,
     ) -> None:
+        self._visit_file = visit_file
+        self._stored_content: FileContent | None = None
         self._removal_monitor = removal_monitor
         self.consent = consent
         self._manifest = manifest
@@ -105,6 +117,7 @@ class WorkerTrainer:
     async def start(self) -> None:
         if self.consent.has_notes:
             self._client.update_settings(self._manifest.training)
+            await self._load_stored_visit()
             await self._client.start()
             is_exchanged = asyncio.Event()
             self._backup.request_exchange(is_exchanged.set)
@@ -114,6 +127,8 @@ class WorkerTrainer:
     async def close(self) -> None:
         self._client.cancel_visit()
         await self._client.close()
+        with contextlib.suppress(TimeoutError):
+            await wait_until(lambda: not self._visit_file.is_writing, VISIT_FILE_TIMEOUT_S)
 
     def apply_manifest(self, manifest: Manifest) -> None:
         self._manifest = manifest
@@ -184,10 +199,12 @@ class WorkerTrainer:
     ) -> None:
         self._client.cancel_visit()
         if self._private_visit is not None:
-            self._private_visit.is_running = False
+            self._private_visit.stop_visit()
         self._visit_count = visit_count = self._visit_count + 1
         settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
+        self._stored_content = None
         if settings.lookahead_depth:
+            self.delete_stored_visit()
             try:
                 self._removal_monitor.start_monitoring(math.inf, settings.privacy.enabled)
             except WorkerError as error:
@@ -230,6 +247,56 @@ class WorkerTrainer:
             self._backup.call_when_chargeable(data_position, start_private_visit)
         else:
             send_visit(finish_visit, report_deltas)
+
+    def store_visit(self, stored: StoredVisit, result: TrainedUpdate) -> None:
+        get_notes_state = partial(self._removal_monitor.notes_state.result, VISIT_FILE_TIMEOUT_S)
+        self._visit_file.store_visit(stored, result, get_notes_state)
+
+    def delete_stored_visit(self) -> None:
+        self._stored_content = None
+        self._visit_file.delete_visit()
+
+    def get_stored_visit(self) -> StoredVisit | None:
+        return self._stored_content.stored if self._stored_content else None
+
+    def resume_visit(self, callback: Callable[[TrainedUpdate | None], None]) -> None:
+        """The result passes the checks of a new visit, and no data command may have run since."""
+        content, self._stored_content = self._stored_content, None
+        assert content is not None
+        monitor, visit_count = self._removal_monitor, self._visit_count
+        try:
+            monitor.start_monitoring(math.inf)
+        except WorkerError:
+            self._scheduler.call_later(0, partial(callback, None))
+            return
+        notes_state = monitor.notes_state
+
+        def decode_result() -> TrainedUpdate | None:
+            is_unchanged = notes_state.result() == content.notes_state
+            return content.decode_result() if is_unchanged else None
+
+        def finish_decoding(result: TrainedUpdate | ParallaxError | None) -> None:
+            if visit_count == self._visit_count:
+                update = None if isinstance(result, ParallaxError) or self.get_error() else result
+                monitor.record_result(update is not None)
+                callback(update)
+
+        self._backup.call_when_chargeable(
+            content.stored.data_position,
+            partial(self._scheduler.start_daemon_job, decode_result, finish_decoding),
+        )
+
+    async def _load_stored_visit(self) -> None:
+        is_loaded = asyncio.Event()
+
+        def finish_read(content: FileContent | ParallaxError | None) -> None:
+            if isinstance(content, FileContent) and not self._visit_count:
+                self._stored_content = content
+            is_loaded.set()
+
+        self._scheduler.start_daemon_job(self._visit_file.read_content, finish_read)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(is_loaded.wait(), VISIT_FILE_TIMEOUT_S)
 
     def _get_budget_refusal(self) -> str | None:
         return self._backup.get_refusal() if self.consent.has_notes else None

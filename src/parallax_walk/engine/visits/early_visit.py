@@ -10,6 +10,7 @@ from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.forks import is_ancestor
 from parallax_walk.protocol.records import Record
 from parallax_walk.training.settings_change import is_result_usable
+from parallax_walk.training.stored_visit import StoredVisit
 
 
 @dataclass(slots=True)
@@ -34,12 +35,25 @@ class EarlyVisit:
     unstaged_pass_count: int = 0
     has_had_turn: bool = False
     was_proposed: bool = False
+    # Set if an earlier process stored the result, and the trainer has refused to resume it.
+    is_refused: bool = False
     result: EarlyUpdate | ParallaxError | None = None
 
     @property
     def is_charged(self) -> bool:
         """Whether dropping the visit would waste privacy budget."""
         return self.settings.privacy.enabled and not isinstance(self.result, ParallaxError)
+
+    def create_stored_visit(self, now: float) -> StoredVisit:
+        return StoredVisit(
+            self.ancestor,
+            self.max_age,
+            self.settings,
+            self.data_position,
+            self.due_step,
+            self.grid_multiple,
+            now - self.origin_at,
+        )
 
     def adopt_settings(self, manifest: Manifest) -> bool:
         """Return whether the training settings of `manifest` admit the result."""
@@ -72,6 +86,22 @@ class EarlyVisit:
             self.has_had_turn = True
             created_at = parent_time - (parent.walk_time_ms - self.ancestor.walk_time_ms) / 1000
             self.origin_at = min(self.started_at, max(self.origin_at, created_at))
+
+
+def restore_early_visit(stored: StoredVisit, tail: Record, now: float) -> EarlyVisit:
+    """Return the visit without its result. The downtime is no part of its turnaround."""
+    return EarlyVisit(
+        stored.ancestor,
+        stored.max_age,
+        stored.settings,
+        stored.data_position,
+        started_at=now,
+        origin_at=now - stored.turnaround_s,
+        due_step=stored.due_step,
+        progress=(tail.slot, now),
+        grid_multiple=stored.grid_multiple,
+        has_had_turn=True,
+    )
 
 
 def _get_order(record: Record) -> tuple[int, int, int]:

@@ -15,7 +15,7 @@ from parallax_walk.engine.pacing import KEEPALIVE_INTERVAL_S
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.early_update import EarlyUpdate, encode_early_update
-from parallax_walk.engine.visits.early_visit import EarlyVisit
+from parallax_walk.engine.visits.early_visit import EarlyVisit, restore_early_visit
 from parallax_walk.engine.visits.ready_notices import ReadyNotices
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.visits.update_job import check_result
@@ -249,14 +249,46 @@ class Lookahead:
         if isinstance(result, ParallaxError):
             self._store_result(visit, result)
             return
+        # The deltas are in memory that the trainer reuses.
+        result = result._replace(update=replace(result.update, deltas=result.update.deltas.copy()))
+        if visit is self._visit and visit.is_charged:
+            stored = visit.create_stored_visit(self._context.get_time())
+            self._context.host.trainer.store_visit(stored, result)
+        self._encode_result(visit, result)
+
+    def _resume_stored_visit(self, tail: Record, schedule: Schedule) -> None:
+        """Take over the charged result of an earlier process, unless the token has it already."""
+        context, trainer = self._context, self._context.host.trainer
+        if (stored := trainer.get_stored_visit()) is None or not (
+            self._replica.has_rejoined
+            and context.manifest.serial >= tail.manifest_serial
+            and trainer.is_ready()
+        ):
+            return
+        if stored.data_position != get_data_position(schedule.walk, context.site):
+            trainer.delete_stored_visit()
+            return
+        visit = restore_early_visit(stored, tail, context.get_time())
+
+        def finish_resumption(result: TrainedUpdate | None) -> None:
+            if result is None:
+                visit.is_refused = True
+                context.request_poll()
+            elif visit is self._visit:
+                context.log_event(events.EarlyVisitResumed(step=visit.ancestor.step))
+                self._encode_result(visit, result)
+
+        self._set_visit(visit)
+        trainer.resume_visit(finish_resumption)
+
+    def _encode_result(self, visit: EarlyVisit, result: TrainedUpdate) -> None:
         record, multiple = visit.ancestor, visit.grid_multiple
         ancestor = Ancestor(record.step, record.weights_hash, visit.max_age, grid_multiple=multiple)
-        # The deltas are in memory that the trainer reuses.
-        update = replace(result.update, deltas=result.update.deltas.copy())
         details = msgspec.structs.replace(result.visit, ancestor=ancestor)
         count = self._context.manifest.model.parameter_count
         self._context.host.run_compute(
-            partial(encode_early_update, update, details, count), partial(self._store_result, visit)
+            partial(encode_early_update, result.update, details, count),
+            partial(self._store_result, visit),
         )
 
     def _store_result(self, visit: EarlyVisit, result: EarlyUpdate | ParallaxError) -> None:
@@ -289,6 +321,7 @@ class Lookahead:
 
     def _drop_unusable_visit(self, chain: Chain, schedule: Schedule, is_holder: bool) -> None:
         self._restore_proposed_visit(chain, schedule)
+        self._resume_stored_visit(chain.tail, schedule)
         context, visit, tail = self._context, self._visit, chain.tail
         if visit is None:
             return
@@ -310,6 +343,8 @@ class Lookahead:
             cause = "the machine is faulty"
         elif context.host.trainer.has_removed_notes():
             cause, self.has_discarded_visit = "notes were removed", True
+        elif visit.is_refused:
+            cause = "a data command has run since the visit, or the site may release nothing"
         elif (is_expired and not visit.is_charged) or tail.step > visit.due_step:
             cause, self._started_at_step = "the token did not arrive", tail.step
         else:
@@ -318,6 +353,7 @@ class Lookahead:
                 self._stage_result(visit)
             return
         self._set_visit(None)
+        context.host.trainer.delete_stored_visit()
         # A failure can take the site off the route, so that no turn reports it.
         error = visit.result if visit.settings == context.manifest.training else None
         if isinstance(error, ParallaxError) and not isinstance(error, MachineFaultError):

@@ -81,6 +81,12 @@ def has_foreign_removal(store: NotesDatabase, list_path: Path) -> bool:
     return is_restored or signaled_ms > read_newest_time_ms(store)
 
 
+def read_known_time_ms(directory: Path, list_path: Path) -> int:
+    """Return the time of the newest removal that a signal or a neighbor has reported, or 0."""
+    reported_times = _read_times_ms(get_reported_path(list_path))
+    return max([read_signaled_time_ms(directory, list_path), *reported_times])
+
+
 def has_unsignaled_removal(store: NotesDatabase, list_path: Path) -> bool:
     """Return whether a removal was interrupted between its commit and its signal."""
     signaled_ms = read_signaled_time_ms(store.directory, list_path)

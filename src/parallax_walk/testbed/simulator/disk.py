@@ -10,6 +10,8 @@ from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.storage.encoded_rows import EncodedRow, encode_row
 from parallax_walk.storage.ledger_gaps import find_gaps
 from parallax_walk.storage.store import MissingBlobError
+from parallax_walk.training.stored_visit import StoredVisit
+from parallax_walk.training.update import TrainedUpdate
 
 # Sees each batch before it is written, and returns the rows to store in place of equal ones.
 BatchObserver = Callable[[Mapping[str, bytes], Sequence[LedgerRow]], Sequence[LedgerRow]]
@@ -40,6 +42,7 @@ class SimulatedDisk:
         self.rows: dict[int, LedgerRow] = {}
         self.blobs: dict[str, bytes] = {}
         self.budget_file = b""
+        self.stored_visit: tuple[StoredVisit, TrainedUpdate] | None = None
         self.ledger_end = 0
         # The values and blob names that survive a power loss.
         self.synced_values: dict[str, bytes] = {}

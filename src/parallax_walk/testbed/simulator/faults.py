@@ -212,7 +212,10 @@ class FaultInjector:
 
     def _restart_when_drained(self, site: int, deadline: float, is_reboot: bool) -> None:
         host = self._simulation.hosts[site]
-        if not host.engine.is_drained and self._loop.now <= deadline:
+        if host.budget_backup.awaits_early_result:
+            deadline = self._loop.now + DRAIN_TIMEOUT_S
+        is_drained = host.engine.is_drained and not host.budget_backup.awaits_early_result
+        if not is_drained and self._loop.now <= deadline:
             self._loop.call_later(0.1, host, self._restart_when_drained, site, deadline, is_reboot)
             return
         restart = self._simulation.hold_site(site, False)

@@ -1,5 +1,6 @@
 """The stand-in for a site's training worker."""
 
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -20,6 +21,7 @@ from parallax_walk.testbed.simulator.world import World
 from parallax_walk.training.depth_control import Origin
 from parallax_walk.training.privacy.history import Mechanism
 from parallax_walk.training.privacy.plan import compute_run_allowance
+from parallax_walk.training.stored_visit import StoredVisit
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.trainer_client import VisitCallback
 
@@ -50,6 +52,7 @@ class SimulatedTrainer:
         self._loop = simulation.loop
         self._random = simulation.random
         self._visit_id = 0
+        self._stored_visit = host.store.stored_visit
         self._private_visit: PrivateVisit | None = None
         # The settings under which the budget was found to be spent.
         self._spent_settings: PrivacySettings | None = None
@@ -105,7 +108,8 @@ class SimulatedTrainer:
             self._host.crash(self._random.uniform(0.1, 1.5))
         self._visit_id = visit_id = self._visit_id + 1
         if self._private_visit is not None:
-            self._private_visit.is_running = False
+            self._private_visit.stop_visit()
+        self.delete_stored_visit()
         host, settings = self._host, manifest.training.privacy
         run_passes = partial(self._run_passes, manifest, weights, data_position)
         unreleased: list[Mechanism] = []
@@ -142,6 +146,24 @@ class SimulatedTrainer:
             host.budget_backup.call_when_chargeable(data_position, start_private_visit)
         else:
             run_passes(callback, report_deltas)
+
+    def store_visit(self, stored: StoredVisit, result: TrainedUpdate) -> None:
+        self._host.store.stored_visit = stored, result
+
+    def delete_stored_visit(self) -> None:
+        self._stored_visit = self._host.store.stored_visit = None
+
+    def get_stored_visit(self) -> StoredVisit | None:
+        return self._stored_visit[0] if self._stored_visit else None
+
+    def resume_visit(self, callback: Callable[[TrainedUpdate | None], None]) -> None:
+        assert self._stored_visit is not None
+        (stored, result), self._stored_visit, host = self._stored_visit, None, self._host
+
+        def report_result() -> None:
+            host.call_later(0, partial(callback, None if self.get_error() else result))
+
+        host.budget_backup.call_when_chargeable(stored.data_position, report_result)
 
     def _charge_visit(self, settings: PrivacySettings, data_position: int) -> Mechanism:
         budget = self._host.budget
