@@ -93,6 +93,7 @@ class PrivacyBudget:
         shared: SharedSpending | None = None,
         cohorts: CohortReader | None = None,
         is_synthetic: bool = False,
+        copy_owners: Mapping[Path, str] | None = None,
     ) -> None:
         self._is_synthetic = is_synthetic
         self.cohorts = cohorts
@@ -101,7 +102,7 @@ class PrivacyBudget:
         self.shared = shared or SharedSpending(path)
         self.path = path
         self.copy_paths = copy_paths
-        self.files = HistoryFiles(path, copy_paths, has_patients=cohorts is not None)
+        self.files = HistoryFiles(path, copy_paths, cohorts is not None, copy_owners)
         self._marker_path = get_companion_path(path, ".declaration")
 
     def get_spent_cost(self, split: Split, settings: PrivacySettings) -> float:
@@ -431,10 +432,20 @@ def add_budget_copies(config: NodeConfig, genesis_hash: bytes) -> NodeConfig:
     return replace(config, notes=notes)
 
 
+def _is_local_copy(path: Path) -> bool:
+    """Return whether `add_budget_copies` has added `path`."""
+    return path.name == STATE_COPY_NAME or path.parent == get_runtime_directory()
+
+
 def open_budget(config: NotesConfig) -> PrivacyBudget:
     copy_paths = [Path(name) for name in config.privacy_budget_copies]
     path = Path(config.privacy_budget_file)
     shared = SharedSpending(path, config.directory, config.enrolment_id)
     cohorts = CohortReader(Path(config.directory)) if config.directory else None
     is_synthetic = config.synthetic is not None and cohorts is None
-    return PrivacyBudget(path, copy_paths, shared, cohorts, is_synthetic)
+    owners = {
+        item: config.enrolment_id
+        for item in copy_paths
+        if config.enrolment_id and not _is_local_copy(item)
+    }
+    return PrivacyBudget(path, copy_paths, shared, cohorts, is_synthetic, owners)

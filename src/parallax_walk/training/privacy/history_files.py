@@ -2,7 +2,7 @@
 
 import contextlib
 import sqlite3
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +13,7 @@ from parallax_walk.errors import CorruptDataError, StorageError
 from parallax_walk.migrations.budget_files import decode_old_copy, read_old_database
 from parallax_walk.protocol.records import compute_hash
 from parallax_walk.storage.files import write_file
+from parallax_walk.training.privacy.copy_owners import check_copy_owner
 from parallax_walk.training.privacy.history import History
 
 BUDGET_FORMAT_VERSION = 4
@@ -40,10 +41,18 @@ class HistoryFiles:
     """Several threads and processes may use the files at once. SQLite's lock covers the copies.
 
     A corrupt budget file is an error, and a corrupt copy counts as missing. With `has_patients`,
-    the costs in a file that has only those of synthetic notes are ignored.
+    the costs in a file that has only those of synthetic notes are ignored. `copy_owners` has
+    this enrolment's id for each copy whose path another node could name too.
     """
 
-    def __init__(self, path: Path, copy_paths: Sequence[Path], has_patients: bool = False) -> None:
+    def __init__(
+        self,
+        path: Path,
+        copy_paths: Sequence[Path],
+        has_patients: bool = False,
+        copy_owners: Mapping[Path, str] | None = None,
+    ) -> None:
+        self._copy_owners = copy_owners or {}
         self._has_patients = has_patients
         self._path = path
         self._copy_paths = copy_paths
@@ -66,7 +75,7 @@ class HistoryFiles:
                 is_busy = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY
                 if not is_busy or not self._copy_paths:
                     raise
-        for copy in self._read_copies().values():
+        for copy in self._read_copies(history, may_write=False).values():
             history.merge_copy(copy)
         return history
 
@@ -85,7 +94,7 @@ class HistoryFiles:
                 with database:
                     database.execute("BEGIN IMMEDIATE")
                     stored = self._select_costs(_read_database(database))
-                    copies = self._read_copies()
+                    copies = self._read_copies(stored, may_write=True)
                     history = History()
                     for copy in (stored, *copies.values()):
                         history.merge_copy(copy)
@@ -101,11 +110,18 @@ class HistoryFiles:
                     if writes_unchanged or stored != history:
                         _write_database(database, history, checksum)
 
-    def _read_copies(self) -> dict[Path, History]:
+    def _read_copies(self, stored: History, may_write: bool) -> dict[Path, History]:
         copies = {}
         for path in self._copy_paths:
             with self._translate_errors(path):
                 copies[path] = self._select_costs(read_copy(path))
+        if self._copy_owners:
+            own = History()
+            for local in (stored, *(copies[path] for path in copies.keys() - self._copy_owners)):
+                own.merge_copy(local)
+            for path, enrolment_id in self._copy_owners.items():
+                with self._translate_errors(path):
+                    check_copy_owner(path, copies[path], enrolment_id, own, may_write)
         return copies
 
     def _select_costs(self, history: History) -> History:
