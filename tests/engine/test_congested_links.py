@@ -1,11 +1,12 @@
 """Links that are slower than declared, and so deliver control messages in order with weights."""
 
-from itertools import combinations
+from itertools import combinations, count
 
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.routing.congestion import (
     AVOIDANCE_S,
     MAX_STATUS_INTERVAL_S,
@@ -94,6 +95,25 @@ def exclude_private_site_with_slow_uploads(seed):
 def test_private_site_whose_turns_are_regenerated_leaves_the_route():
     """One seed in ten takes longer."""
     check_known_bug_with_seeds(exclude_private_site_with_slow_uploads, 4, max_failure_count=2)
+
+
+@pytest.mark.parametrize(("interval_s", "is_replaced"), [(2.8, True), (1.5, False)])
+def test_heartbeats_from_a_growing_queue_do_not_keep_the_token(interval_s, is_replaced):
+    """The holder sends one each second, and one arrives in each `interval_s`."""
+    simulation, site, _ = create_simulation(is_private=False)
+    loop, network = simulation.loop, simulation.hosts[site].engine.context.network
+    simulation.get_visit_s = lambda other: 60.0 if other == site else 0.4
+    assert loop.run_until(lambda: simulation.get_route()[0] == site, 10)
+    loop.run_for(2)
+    multicast, delivery_times = network.multicast, count(loop.now + interval_s, interval_s)
+
+    def queue_heartbeat(sites, message):
+        delay_s = next(delivery_times) - loop.now if isinstance(message, Propose) else 0
+        loop.call_later(delay_s, None, multicast, sites, message)
+
+    network.multicast = queue_heartbeat
+    loop.run_for(20)
+    assert bool(simulation.event_counts["regenerated"]) == is_replaced
 
 
 def test_site_that_receives_tokens_too_late_leaves_the_route_and_returns():

@@ -59,6 +59,8 @@ class Propose(Message, frozen=True, tag=4):
     proposal: Proposal
     is_repeat: bool
     diff_end: DiffEnd | None = None
+    # The time of a repeat on its sender's clock. Release 0.6.0 sends none.
+    sent_at: float | None = None
 
 
 class Resign(Message, frozen=True, tag=8):

@@ -81,7 +81,8 @@ class Proposer:
         destinations = destinations or _list_destinations(proposal)
         if has_log(self._context, proposal.chain):
             proposal = _shorten_proposal(proposal)
-        self._context.network.multicast(destinations, Propose(proposal, is_repeat=True))
+        message = Propose(proposal, is_repeat=True, sent_at=self._context.get_time())
+        self._context.network.multicast(destinations, message)
 
     def poll(self) -> None:
         if self._pending is None:

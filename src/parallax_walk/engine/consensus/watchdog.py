@@ -6,7 +6,8 @@ from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import DiffLog
-from parallax_walk.engine.messages import PreVoteGrant, PreVoteRequest, Resign
+from parallax_walk.engine.messages import PreVoteGrant, PreVoteRequest, Propose, Resign
+from parallax_walk.engine.routing.congestion import MAX_CLOCK_RATE_RATIO
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.inputs import Receive
 from parallax_walk.protocol.messages import Commit
@@ -52,6 +53,10 @@ class Watchdog:
         self._silence_timeouts = SilenceTimeouts()
         self._has_timed_out = False
         self._orphaned_since = math.inf
+        # On their sender's clock: the proposal being handled, and the last that was a heartbeat.
+        self._proposal_sent_at: float | None = None
+        self._heartbeat_sent_at: float | None = None
+        context.network.subscribe(Propose, self._observe_proposal)
         context.network.subscribe(Resign, self._receive_resignation)
         context.network.subscribe(PreVoteRequest, self._receive_pre_vote_request)
         replica.subscribe(RecordHeartbeat, self._record_heartbeat)
@@ -74,6 +79,7 @@ class Watchdog:
 
     def restart_timeout(self) -> None:
         self._progress_at, self._has_timed_out = self._context.get_time(), False
+        self._heartbeat_sent_at = None
 
     def update_suspicion(self) -> bool:
         """Advance the silence timer, and return whether the watched process is suspected."""
@@ -148,10 +154,22 @@ class Watchdog:
     def _record_heartbeat(self, heartbeat: RecordHeartbeat) -> None:
         watched, proposal = self.get_watched(), heartbeat.proposal
         is_current = proposal is None or proposal.rank == self._replica.latest.rank
-        if is_current and watched is not None and watched.site == heartbeat.origin:
-            if self._has_timed_out:
-                self._silence_timeouts.record_false_alarm(watched.site)
-            self.restart_timeout()
+        if not is_current or watched is None or watched.site != heartbeat.origin:
+            return
+        now, sent_at = self._context.get_time(), self._proposal_sent_at if proposal else None
+        progress_at = now
+        if sent_at is not None and self._heartbeat_sent_at is not None:
+            # Heartbeats that drain from a growing queue show only that their sender once ran.
+            elapsed_s = max(0.0, sent_at - self._heartbeat_sent_at)
+            progress_at = min(now, self._progress_at + MAX_CLOCK_RATE_RATIO * elapsed_s)
+        if self._has_timed_out and progress_at == now:
+            self._silence_timeouts.record_false_alarm(watched.site)
+            self._has_timed_out = False
+        self._progress_at, self._heartbeat_sent_at = progress_at, sent_at
+
+    def _observe_proposal(self, origin: int, message: Propose) -> None:
+        """This runs before the replica gets `message`."""
+        self._proposal_sent_at = message.sent_at
 
     def _receive_pre_vote_request(self, origin: int, request: PreVoteRequest) -> None:
         replica, network = self._replica, self._context.network
