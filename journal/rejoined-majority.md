@@ -37,4 +37,16 @@ One set of sites in each reply of a replacement. Release 0.6.0 drops it, which o
 
 ## On real nodes
 
-The tries are still running.
+Twenty tries with this change, with the default settings on four cores of a loaded machine. In each, a site outside the log was wiped, restored from a copy or removed.
+After 20 to 28 s, all log sites were killed, and a second later started with empty disks.
+
+| Members | Tries | Until the next save, s |
+|---|---|---|
+| 17 | 4 | 7 to 11 |
+| 18 to 20 | 8 | 4 to 8 |
+| 26 | 3 | 2 |
+| 38 and 39 | 3 | 2 |
+| 59 | 2 | 3 and 10 |
+
+No try needed an operator, and a survivor's ledger had the weights' hash of every earlier `saved` event. The first site had the only backup of the newest save in just two tries, because each round adds a snapshot. One log had no learner.
+Every wiped node reported the current step within 120 s, so the [one that once did not](round-snapshots.md#on-real-nodes) did not recur in 159 wipes of log sites.

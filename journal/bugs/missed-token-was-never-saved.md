@@ -3,7 +3,7 @@
 **Found** by runs of 600 real nodes under churn, where about one committed update in 4,000 had no `saved` from its running receiver, and by an expected failure in the simulator. No update was lost.
 
 **Cause.** Only taking the token started a save. In three simulated runs with a pause, cut or kill every 1.5 s, all three such updates of 935 preceded an election, and their receivers
-had never got the record. The real cases were not traced, so that they had this cause is inferred.
+had never got the record. The one case in a later run of 600 real nodes also preceded an election, and its receiver lost a link and never used that token.
 
 Reading found a second cause. A receiver whose diff no site can deliver downloads later weights, after a wait that spreads the downloads of all receivers who lack keepers.
 That wait grows with each further update. Among 600 sites it outgrew the 4,096 slots after which a save is dropped, although only one receiver was waiting.

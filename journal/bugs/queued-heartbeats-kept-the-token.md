@@ -12,7 +12,7 @@ each of which restarted the acceptors' timeout.
 | Seed 26 | 93 s | 26 s |
 | Seed 29 | 63 s | 49 s |
 
-Those were the two of 30 seeds in which the site was not off the route within 45 s. Neither is now, and none of 16 further seeds was late.
+Those were the two of 30 seeds in which the site was not off the route within 45 s. Both still miss that, with 47 and 96 s. None of 21 other seeds does.
 
 **Test.** `test_heartbeats_from_a_growing_queue_do_not_keep_the_token`.
 
