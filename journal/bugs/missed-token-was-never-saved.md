@@ -14,6 +14,7 @@ and it has not acknowledged it, and stores the diff or later weights. Downloads 
 Finding such records in the ledger was rejected: a row lacks the walk state, from which the event takes its round.
 
 **Tests.** `tests/simulator/test_stalled_receiver.py`, and the trace `save_of_a_missed_token.txt`.
+On ten real nodes, two of them of release 0.6.0, 14 pauses of 9 s left none of 1,067 updates without `saved`, and none with two. With 0.6.0 alone, which also has [the earlier causes](committed-updates-without-saved.md), 12 had none.
 
 **Cost.** Seven small messages for each election, which release 0.6.0 ignores. Without lookahead, or once the diff is deleted, the receiver downloads the weights once.
 A receiver that returns after 4,096 slots or nine elections still logs nothing.
