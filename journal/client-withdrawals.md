@@ -39,3 +39,16 @@ The wait ends after 10 minutes, since a slow site may never get to an old versio
 
 With several URLs, one list request to each site every 5 s while a client reads, and up to 1 s once for a site that hangs. A follower sends
 two requests a second to each site instead of one to a single site. A withdrawal can still be missed if no site that knows of it answers in time.
+
+## What no rule can fix
+
+A read with `min_step` must be answered by a site that is cut off. Take two histories that differ only in a withdrawal which is pushed during the partition. The site gets the same messages in both,
+and must answer in the one without it, so it answers in both. A lease would bound the time, but only by refusing those reads in every partition, which breaks that promise.
+A read without `min_step` asks a quorum, and a client with a second URL learns of the withdrawal there. `test_cut_off_withdrawal.py` stays an expected failure.
+
+`withdraw --replace` gives a mistyped step back at the sites, and not in a client that has stored it. A list without that step is also what a cut-off site sends, so no list may end a withdrawal.
+
+## Tests
+
+`test_random_version_orders.py` checks the sites, and `test_random_client_reads.py` one user's queries, exports and follower, both by tensors. The second passed with 40 seeds. With its four,
+it fails if the store keeps no withdrawals, if reads ignore the highest step, or if either the client or the follower compares only steps.

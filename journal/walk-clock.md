@@ -38,3 +38,17 @@ Measured, 600 nodes at depth 128 (`55ef6be6`, three runs): the version that was 
 
 The walk's time follows the fastest clock among the sites, by at most 5 s for each turn of that site. As before, a clock that
 jumps while its site holds the token or times the route adds the whole jump. No safety rule reads the walk's time.
+
+## Attempts to ignore one fast clock
+
+The ratio of the walk's time to true time, in the simulations of `test_clock_errors.py` and `test_walk_clock.py`, one run each:
+
+| Rule | One of 6 clocks at twice the speed | 64 sites with undeclared delays |
+|---|---|---|
+| As shipped | 1.96 | 0.97 |
+| A lag of at most one typical interval, or 0.1 s | 1.96 | 0.98, 0.97 |
+| No lag | 1.96 | 0.78 |
+| Each site times only its own turn | 1.08 | 0.11 |
+
+So the cause is not the lag. It is the timing of the route, which in a small consortium spans the whole round. To one site, a fast clock and records that omit time
+look the same, and only the median of several clocks tells them apart. That needs a field in the record and a new protocol level, and was not built: the error makes versions more frequent, and no safety rule reads it.

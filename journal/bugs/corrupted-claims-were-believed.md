@@ -11,4 +11,7 @@ A notice that names the record's own weights is exact, whatever multiple it stat
 
 **Cost.** Five bytes a message. 0.6.0 ignores the field and sends none, so its messages are still believed.
 
+**`LedgerRows`** needs no such field. A row is checked by its certificate or by its child's hash. One that has neither is copied only after a gap has lasted 8 s, with the sender's check of its stored checksum,
+so a flipped bit in the memory of two neighbors can still reach that one row.
+
 **Tests.** `test_corrupted_claims_deceive_no_site_and_do_not_stop_the_walk` and `test_notice_of_rounded_weights_is_refused_if_any_field_is_corrupted`.

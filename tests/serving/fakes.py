@@ -184,6 +184,7 @@ class FakeBackend:
             ),
             *(datetime.now(UTC), "s000", MODEL.name, None, describe_privacy(self.manifest)),
             *(version.step, {"s001": 4 * version.step}, version.step),
+            is_base_model=version.step == 0,
         )
 
     def load_credentials(self):

@@ -16,7 +16,6 @@ from parallax_walk.config.governance import VersionOrder
 from parallax_walk.config.keys import encode_certificate
 from parallax_walk.errors import ParallaxError, ReadRefusedError
 from parallax_walk.serving import client as client_module
-from parallax_walk.serving import version_routes
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.step_store import StepStore
 from tests.serving.fakes import CA_CERTIFICATE, FakeBackend, withdraw_version
@@ -146,13 +145,10 @@ def test_verify_fails_if_any_site_reports_or_has_reported_the_withdrawal(sites, 
             run_command(servers, *command)
 
 
-def test_withdrawn_import_of_the_base_model_leaves_the_base_model(
-    start_server, tmp_path, monkeypatch
-):
+def test_withdrawn_import_of_the_base_model_leaves_the_base_model(start_server, tmp_path):
     backend = FakeBackend([0, 10])
     # The grid of a walk is no float32, so an import has another hash.
     backend.weights[0] = base = Weights(backend.weights[0].values, 0.001)
-    monkeypatch.setattr(version_routes, "list_base_hashes", lambda _: [base.weights_hash])
     order = VersionOrder(5, compute_values_hash(base))
     backend.manifest = replace(backend.manifest, withdrawn_versions=(order,))
     client = Client(start_server(backend).url)

@@ -16,7 +16,8 @@ from parallax_walk.status import HeldVersionStatus
 from tests.serving.fakes import API_KEYS, FakeBackend, wait_until
 
 MARKUP = '<img src="x" id="injected">'
-LIST_CLIPPED_ELEMENTS = """[...document.querySelectorAll("html, .scroll, .card, #alerts p")]
+LIST_CLIPPED_ELEMENTS = """[...document
+    .querySelectorAll("html, .scroll, .card, #alerts p, #figures div")]
     .filter((e) => e.scrollWidth > e.clientWidth
         || (e.matches("p") && e.scrollHeight > e.clientHeight))
     .map((e) => e.textContent.slice(0, 80))"""
@@ -205,6 +206,7 @@ class TestPage:
         backend = FakeBackend(steps=(4305, 30_000), site_count=600)
         backend.unreachable = {f"s{index:03}" for index in range(1, 600)}
         backend.status_changes = {
+            "step": 31_415_926_535_897,
             "live_neighbors": [],
             "pause_reason": "the acceptors lack a quorum. " * 12 + "Run `parallax recover`.",
             "required_sites": ["s100", "s101"],

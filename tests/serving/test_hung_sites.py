@@ -9,6 +9,7 @@ from parallax_walk.serving import transport
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.responses import ApiError
 from parallax_walk.serving.waiting_requests import WaitingRequests
+from parallax_walk.threads import start_call
 
 
 @pytest.fixture
@@ -60,3 +61,25 @@ def test_hung_first_site_is_left_before_the_timeout(
     for read in (lambda: client.complete("a").step, lambda: client.export_version(tmp_path)):
         client.prefer_site(f"http://{hung_url}")
         assert read()
+
+
+def test_download_that_stalls_in_its_body_goes_to_the_next_site(
+    start_server, short_silence, tmp_path
+):
+    def send_part_of_a_body(listener):
+        while b"adapter.zip" not in (connection := listener.accept()[0]).recv(65536):
+            connections.append(connection)
+        connections.append(connection)
+        connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 1000\r\n\r\nPK")
+
+    connections = []
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        client = Client([start_server().url, url], timeout_s=3600)
+        client.get_genesis_hash()
+        client.prefer_site(url)
+        stalled = start_call(lambda: send_part_of_a_body(listener))
+        assert start_call(lambda: client.export_version(tmp_path)).result(30).is_dir()
+        stalled.result(30)
+    for connection in connections:
+        connection.close()

@@ -105,6 +105,9 @@ def test_counts_belong_to_the_version_and_survive_a_restart(batch_size, counted_
         for step in range(1, last_step + 1):
             expected[f"s00{step % 2}"] += step
         assert (card.counted_through_step, card.training_steps_by_site) == (last_step, expected)
+    for weights_hash in (manifest.genesis.weights_hash, b"trained"):
+        card = restarted.create_model_card(replace(versions[0], weights_hash=weights_hash), "s000")
+        assert card.is_base_model == (weights_hash != b"trained")
 
 
 @pytest.mark.parametrize(

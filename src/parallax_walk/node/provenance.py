@@ -10,6 +10,7 @@ import msgspec
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.replica_view import ReplicaView
+from parallax_walk.engine.versions.governance import list_base_hashes
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.model_card import ModelCard, PrivacyBound
@@ -78,6 +79,7 @@ class Provenance:
             },
             counted_through_step=origin.counted_through_step if version.step else 0,
             run=manifest.get_run_number(version.run),
+            is_base_model=version.weights_hash in list_base_hashes(manifest),
         )
 
     def _record_origins(self, records: list[Record]) -> None:

@@ -33,6 +33,7 @@ from parallax_walk.serving.transport import (
     SitePoller,
     Transport,
     WithdrawnError,
+    copy_body,
     decode_json,
 )
 from parallax_walk.serving.wire import (
@@ -455,8 +456,8 @@ class Client:
                 response = self._transport.send_request(
                     url + route, None, headers, False, timeout_s, partial(self._check_site, url)
                 )
-                with response, tempfile.TemporaryFile(dir=staging) as archive:
-                    shutil.copyfileobj(response, archive)
+                with tempfile.TemporaryFile(dir=staging) as archive:
+                    copy_body(response, archive, partial(self._check_site, url))
                     try:
                         zipfile.ZipFile(archive).extractall(staging)
                     except zipfile.BadZipFile as error:

@@ -1,14 +1,16 @@
 """Sends the client's HTTP requests, and fails over between sites."""
 
 import itertools
+import math
 import os
+import shutil
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 from pathlib import Path
-from typing import Generic, NamedTuple, TypeVar
+from typing import IO, Generic, NamedTuple, TypeVar
 
 import msgspec
 import urllib3
@@ -104,6 +106,19 @@ def _call_with_timeout(
         if wait([future], remaining_s).done:
             return future.result()
     raise _DeadlineError
+
+
+def copy_body(
+    response: urllib3.BaseHTTPResponse, file: IO[bytes], check_site: Callable[[], None]
+) -> None:
+    """Copy and close a `response` that is not preloaded. `check_site` ends the wait by raising."""
+
+    def copy_and_close() -> None:
+        with response:
+            shutil.copyfileobj(response, file)
+
+    # The socket's timeout limits each period without progress.
+    _call_with_timeout(copy_and_close, math.inf, check_site)
 
 
 class Transport:

@@ -19,7 +19,7 @@ from parallax_walk.adapter.identity import compute_values_hash
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.recovery_histories import get_active_order
-from parallax_walk.engine.versions.governance import list_base_hashes, list_withdrawn_steps
+from parallax_walk.engine.versions.governance import list_withdrawn_steps
 from parallax_walk.errors import (
     ConfigurationError,
     CorruptDataError,
@@ -204,14 +204,12 @@ class VersionRoutes:
 
     async def _create_archive(self, version: Version) -> Archive:
         name = format_adapter_name(version.step)
-        manifest = self._backend.get_manifest()
-        model = manifest.get_run(version.run).model
+        model = self._backend.get_manifest().get_run(version.run).model
         async with asyncio.timeout(ARCHIVE_TIMEOUT_S):
             await self._archive_semaphore.acquire()
         try:
             weights = await self._reader.load_weights(version)
             card, load = self._backend.create_model_card(version), self._backend.load_credentials
-            card = replace(card, is_base_model=version.weights_hash in list_base_hashes(manifest))
             return Archive(
                 await self._throttle.run_job(
                     lambda: write_archive(name, weights, model, card, load())
