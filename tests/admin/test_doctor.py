@@ -23,6 +23,7 @@ from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.model import files
 from parallax_walk.node.asyncio_host import open_store
 from parallax_walk.node.certificate_monitor import CertificateMonitor
+from parallax_walk.notes.withdrawals.restores import RESTORE_MESSAGE
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.storage import layout
@@ -269,3 +270,34 @@ def test_intact_database_that_cannot_be_read_is_not_skipped(config, monkeypatch)
     monkeypatch.setattr(doctor, "read_value", fail_read)
     with pytest.raises(StorageError, match="disk I/O error"):
         doctor.load_site_manifest(config)
+
+
+def test_unmounted_share_fails_if_the_node_would_not_start(
+    config, run_check, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "run"))
+    share, signed_manifest = tmp_path / "share", Path(config.manifest_file).read_bytes()
+    share.mkdir()
+    notes = replace(config.notes, privacy_budget_copies=(str(share / "budget"),))
+    for started in (config, config := replace(config, notes=notes)):
+        assert run_check(replace(config, notes=notes), "disk").status == "ok"
+        with closing(open_store(started, signed_manifest)) as store:
+            store.mark_continuous()
+    assert run_check(config, "disk").status == "ok"
+    share.rename(tmp_path / "unmounted")
+    share.mkdir()
+    shutil.rmtree(tmp_path / "run")
+    check = run_check(config, "disk")
+    assert check.status == "failed" and "mount the disk" in check.fix
+    with pytest.raises(StorageError, match="mount the disk"):
+        open_store(config, signed_manifest)
+
+
+def test_restored_notes_get_no_advice_to_import(config, run_check, monkeypatch):
+    def open_notes(_):
+        raise ConfigurationError(RESTORE_MESSAGE)
+
+    monkeypatch.setattr(doctor, "open_notes", open_notes)
+    participation = replace(config.participation, trains=True)
+    check = run_check(replace(config, participation=participation), "notes")
+    assert check.status == "failed" and "--confirm-restore" in check.fix

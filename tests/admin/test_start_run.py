@@ -5,6 +5,7 @@ from datetime import date
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.admin.changes import set_settings
 from parallax_walk.admin.distribution import check_rollback_target
 from parallax_walk.admin.reconciliation import sign_reconciliation
 from parallax_walk.admin.runs import order_run
@@ -98,6 +99,20 @@ def test_reconciliation_lists_the_runs_of_both_copies(authorities, has_own_run):
     names = [item.model.name for item in merged.runs.values()]
     assert names[1:] == ["other", "kept"][: 1 + has_own_run]
     assert any("different runs" in warning for warning in warnings)
+
+
+@pytest.mark.parametrize("assignment", ["epsilon=20", "delta=1e-4", "enabled=false"])
+def test_run_of_the_other_copy_does_not_weaken_the_reconciled_guarantee(authorities, assignment):
+    kept, other = authorities
+    own = kept.sign_successor(kept.load_manifest())
+    weakened = set_settings(other.load_manifest(), [f"training.privacy.{assignment}"])
+    other.sign_successor(weakened)
+    incoming = sign_run(other, "other")
+    merged, warnings = sign_reconciliation(kept, [incoming])
+    expected = replace(own.training.privacy, run_id=incoming.run.run_id)
+    assert (merged.run, merged.training.privacy) == (incoming.run, expected)
+    name = assignment.partition("=")[0]
+    assert any(name in warning and "is dropped" in warning for warning in warnings)
 
 
 def test_rollback_to_a_listed_step_of_an_earlier_run_is_not_signed(authority, monkeypatch):

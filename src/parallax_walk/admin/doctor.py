@@ -42,8 +42,9 @@ from parallax_walk.engine.versions.read_leases import MAX_LEASE_COUNT
 from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError
 from parallax_walk.node.certificate_monitor import NEW_KEY_FIX, RENEWAL_FIX, CertificateMonitor
 from parallax_walk.node.consent import Consent, load_enrolment
-from parallax_walk.node.last_run_copies import list_last_run_paths
+from parallax_walk.node.last_run_copies import list_last_run_paths, list_unavailable_copies
 from parallax_walk.notes.dataset import open_notes
+from parallax_walk.notes.withdrawals.restores import RESTORE_MESSAGE
 from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
 from parallax_walk.overlay.probe import ProbeResult, probe_neighbor
 from parallax_walk.overlay.tcp import is_slow_after_idle
@@ -51,7 +52,12 @@ from parallax_walk.serving.access import KeyMarker
 from parallax_walk.serving.listener import create_tls_context, parse_listen_address
 from parallax_walk.status import REKEY_FIX
 from parallax_walk.storage.continuity import get_runtime_directory
-from parallax_walk.storage.layout import ACCEPTOR_KEY, CONFLICTING_MANIFESTS_KEY, MANIFEST_KEY
+from parallax_walk.storage.layout import (
+    ACCEPTOR_KEY,
+    CONFLICTING_MANIFESTS_KEY,
+    MANIFEST_KEY,
+    MARKER_KEY,
+)
 from parallax_walk.storage.ledger_reader import read_fork, read_value
 from parallax_walk.storage.marker_files import MARKER_NAME
 from parallax_walk.storage.salvage import salvage_state
@@ -264,8 +270,14 @@ def _check_listen_address(config: NodeConfig, address: str) -> str:
 
 
 def _check_notes(config: NodeConfig) -> Check | str:
-    notes = open_notes(config.notes)
-    notes.get_training_note(0)
+    try:
+        notes = open_notes(config.notes)
+        notes.get_training_note(0)
+    except ConfigurationError as error:
+        if str(error) != RESTORE_MESSAGE:
+            raise
+        detail, _, fix = RESTORE_MESSAGE.partition("; ")
+        raise _CheckError(detail, fix) from None
     detail = f"{notes.training_note_count:,} training, {notes.held_out_note_count:,} held out"
     if problem := find_notes_problem(config.notes, notes):
         return Check("notes", "warning", f"{detail}; {problem[0]}", problem[1])
@@ -282,6 +294,7 @@ def _check_disk(config: NodeConfig, manifest: Manifest) -> str:
     _check_access([*paths, get_runtime_directory()], os.R_OK | os.W_OK)
     _check_access([*directory.glob(f"{BLOB_DIRECTORY_NAME}/*")], os.R_OK)
     _check_access(list_last_run_paths(config, manifest.genesis.hash), os.R_OK)
+    _check_last_run_copies(config, manifest)
     adapter_count = _MIN_FREE_ADAPTER_COUNT + config.retained_version_count
     adapter_count += len(manifest.retained_versions)
     # A weight takes at most 4 bytes. Pins rarely reach their limit, so they count the usual 1.
@@ -306,6 +319,19 @@ def _check_writable_directory(directory: Path) -> Path:
     if not existing.is_dir() or not os.access(existing, os.W_OK | os.X_OK):
         raise ConfigurationError(f"{existing} is not a writable directory")
     return existing
+
+
+def _check_last_run_copies(config: NodeConfig, manifest: Manifest) -> None:
+    directory = Path(config.state_directory)
+    has_run = all((directory / name).exists() for name in (DATABASE_NAME, MARKER_NAME))
+    if not (config.notes.privacy_budget_copies and has_run):
+        return
+    marker = read_value(directory, MARKER_KEY)
+    for path in list_unavailable_copies(config, manifest.genesis.hash, marker) if marker else ():
+        raise _CheckError(
+            f"cannot read {path}, without which the node does not start after a reboot",
+            "mount the disk in notes.privacy_budget_copies",
+        )
 
 
 def _check_access(paths: list[Path], mode: int) -> None:

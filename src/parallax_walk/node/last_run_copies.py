@@ -14,10 +14,11 @@ import msgspec
 
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import StorageError
-from parallax_walk.storage.continuity import get_runtime_directory
+from parallax_walk.storage.continuity import get_runtime_directory, list_unavailable_last_runs
 from parallax_walk.storage.files import write_file
 from parallax_walk.storage.last_run import (
     READ_TIMEOUT_S,
+    LastRunFiles,
     get_last_run_name,
     is_readable,
     read_last_run,
@@ -57,6 +58,14 @@ def check_last_run_copies(config: NodeConfig, genesis_hash: bytes, store: StateD
             "image; mount the disk in notes.privacy_budget_copies. If that file is lost, delete "
             f"{Path(config.state_directory, MARKER_NAME)}, which counts as a restore"
         )
+
+
+def list_unavailable_copies(config: NodeConfig, genesis_hash: bytes, marker: bytes) -> list[Path]:
+    """Return the copies that would keep the node from starting after a reboot."""
+    files = LastRunFiles(
+        list_last_run_paths(config, genesis_hash), list_read_only_copies(config, genesis_hash)
+    )
+    return list_unavailable_last_runs(marker, files, _get_paths(config, genesis_hash)[1])
 
 
 @contextmanager

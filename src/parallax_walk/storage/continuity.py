@@ -182,6 +182,15 @@ class ContinuityMarkers:
         self.record_write_count(write_count)
 
 
+def list_unavailable_last_runs(
+    marker: bytes, files: LastRunFiles, paths: Sequence[Path]
+) -> list[Path]:
+    """Return those `paths` for which `lacks_last_run` would hold at a start. Writes nothing."""
+    run = msgspec.msgpack.decode(marker, type=Run)
+    files.load_previous_files(run.last_run_paths)
+    return [path for path in paths if run.run_number > 0 and files.is_unavailable(path)]
+
+
 def create_reboot_marker(marker: bytes) -> bytes:
     """Return a variant of `marker` with which the next start is at best a reboot."""
     run = msgspec.msgpack.decode(marker, type=Run)

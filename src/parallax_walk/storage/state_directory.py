@@ -48,7 +48,6 @@ BLOB_DIRECTORY_NAME = "weights"
 # SQLite silently drops the transactions after a damaged frame of its write-ahead log. This file
 # counts them too. It is written after each commit without fsync, so it may lag but never lead.
 WRITE_COUNT_NAME = f"{DATABASE_NAME}-count"
-_MARKER_KEY = "marker"
 # SQLite opens a database as read-only if this byte of its header is above 2.
 _WRITE_VERSION_OFFSET = 18
 # Errors of the machine. Any other error while a database is opened means that it is damaged.
@@ -157,15 +156,15 @@ class StateDirectory:
         """Declare these files the originals of a directory on which no node has run."""
         with self._translate_errors():
             marker = self._markers.create_initial_marker(self._write_count)
-            self.write_batch({_MARKER_KEY: marker}, ())
+            self.write_batch({layout.MARKER_KEY: marker}, ())
 
     def mark_continuous(self) -> None:
         with self._translate_errors():
             marker = self._markers.create_marker(self._write_count)
-            self.write_batch({_MARKER_KEY: marker}, ())
+            self.write_batch({layout.MARKER_KEY: marker}, ())
             if not self._markers.record_run():
                 # A later run from another state directory would leave no trace either.
-                self.write_batch({_MARKER_KEY: create_reboot_marker(marker)}, ())
+                self.write_batch({layout.MARKER_KEY: create_reboot_marker(marker)}, ())
             self._markers.start_counting(self._write_count)
 
     def close(self) -> None:
@@ -324,13 +323,13 @@ class StateDirectory:
         elif lacks_writes:
             # A log with another store id than the database file would count as foreign.
             self._database.execute("PRAGMA wal_checkpoint(FULL)")
-            self.write_batch({_MARKER_KEY: RESTORED_MARKER}, ())
+            self.write_batch({layout.MARKER_KEY: RESTORED_MARKER}, ())
             self._database.execute("PRAGMA wal_checkpoint(FULL)")
-        marker = self.read_value(_MARKER_KEY)
+        marker = self.read_value(layout.MARKER_KEY)
         self.continuity = self._markers.check_continuity(marker, self._write_count)
 
     def _store_salvaged_state(self, state: salvage.SalvagedState) -> None:
-        self.write_batch({**state.values, _MARKER_KEY: RESTORED_MARKER}, ())
+        self.write_batch({**state.values, layout.MARKER_KEY: RESTORED_MARKER}, ())
         with self._update_ledger_end():
             rows = salvage.salvage_ledger_rows(state)
             self._database.executemany("REPLACE INTO ledger VALUES (?, ?, ?, ?, ?)", rows)
