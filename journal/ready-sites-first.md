@@ -96,12 +96,8 @@ The successor was built, without a limit. With the nearest site, an acceptor cou
 
 - **With short visits, the token's path.** On 600 real nodes at depth 100, before the last two changes, holders without a result took 0.4 ms of a slot, against 7.8 on other machines before. But a handoff crossed 1.6 links and took 22.3 ms,
   on machines with much steal, so the walk made 44 updates a second. A result took 1.6 s from its ancestor, with which that depth allows 63. Every detour buys depth with the token's time, and 75 a second need both a shorter turnaround and a hop of 13 ms.
-- **The end of a round** is still a barrier. Its last sites pass if results of the next round wait, and lose an update. These are the same sites until the tour is redrawn. Their share over many rounds was not measured.
-- **A small consortium with a few much slower sites loses updates.** An independent test of real nodes found it, on 24 sites at depth 10, of which two are 4 times and one 7.5 times slower. Each round waits for the two, which need 1.8 rounds.
-  Simulated with two seeds, the fixed order made 107 and 105 updates in 20 s at an age of 12.9, and this design 79 and 85 at 11.8. Deferring only sites that need up to 1.5 rounds gave 107 and 98 at 12.9, and up to one round 104 and 95.
-  Under churn, a limit of 1.5 changed nothing. On 150 simulated sites at depth 64, in a newly generated scenario, both limits gave 61.5 sites computing at an age of 65.0 with seed 1, and 61.7 at 65.7 with seed 2.
-  The test of this case passed with 1.5. But among 40 sites with visits of unpredictable length, the sites then had 2 to 5 updates, where the test of their shares allows a difference of 2.
-  So the limit stays at 2, and this is an expected failure. Whether the lower limit causes that spread, or only changes the timing, was not examined.
+- **The end of a round** is still a barrier. [Its last sites lost a third of their updates](bugs/last-sites-of-a-tour-lost-updates.md), and the token now waits longer for them.
+  That entry also has the small consortium with a few much slower sites, which [made a fifth fewer updates](bugs/last-sites-of-a-tour-lost-updates.md#the-limit-on-deferral) than release 0.6.0.
 - **A site's fourth turn** keeps the token until the site has a result, to protect its quarter of the updates. A hung site looks the same, and held it for up to eight visits among ten simulated sites.
   That needs a round shorter than about three turnarounds, and is an expected failure.
 - **The mean age** is still up to a twentieth above the depth among 600 sites, and a fifth among those 24. Sites that need about a round count for less than they take.

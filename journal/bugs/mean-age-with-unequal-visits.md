@@ -7,6 +7,7 @@ Four simulated seeds give 11.6, 11.6, 11.7 and 11.0, and equal visits give 10.0.
 **Cause,** by reading only. `get_start_distance` counts a site that needs more than a round by the share of its turns that should have an update,
 and gives the others the rest. Such a site is planned for an age of a whole round, and has more updates than that share. The window is also rounded up.
 
-**Fix.** None yet. A change of the start distances shifts the rate of every walk with lookahead, and needs its own measurements.
+**Fix.** None. The only lever is the window of the typical sites, and it also sets the rate. Calculated for these sites, a window of 10 gives a mean planned age of 11.2 and 4.5 updates a second, and one of 11 gives 12.2 and 5.0.
+Release 0.6.0 made 5.3, and `tests/simulator/test_ready_sites.py` requires 4.8. So this test and that one cannot both pass. [The rate was chosen](last-sites-of-a-tour-lost-updates.md#the-limit-on-deferral).
 
 **Test.** `tests/simulator/test_unequal_visits.py`, an expected failure.

@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 from dataclasses import replace
-from statistics import fmean
+from statistics import fmean, median
 
 import pytest
 
@@ -15,7 +15,6 @@ from parallax_walk.overlay.topology import AdvertisementExtensions
 from parallax_walk.protocol.records import Entry, Kind
 from parallax_walk.walk.ready_sites import promote_site
 from parallax_walk.walk.state import encode_walk_state
-from tests.simulator.known_violations import check_known_bug_with_seeds, expect_failure
 from tests.simulator.test_passes import collect_records, create_simulation, get_age, list_authors
 
 MEAN_VISIT_S = 4.0
@@ -133,14 +132,20 @@ def test_predecessors_hear_of_a_result_before_its_receipts():
     assert is_staged.count(False) >= 5
 
 
-@expect_failure("each round waits for deferred sites that need almost two rounds")
-def test_sites_that_need_two_rounds_leave_the_others_their_rate():
-    def has_full_rate(seed):
-        simulation = create_simulation(24, 10, seed=seed, link_offsets=(1, 5))
-        simulation.checker.eligibility.slowness.has_hidden_fault = True
-        simulation.get_visit_s = ([2] * 18 + [4] * 3 + [8] * 2 + [15]).__getitem__
-        simulation.loop.run_for(30)
-        # In the tour's order, these sites make about 5.3 updates a second.
-        return len(list_authors(collect_records(simulation, 40), Kind.UPDATE)) >= 0.9 * 5.3 * 40
+@pytest.mark.parametrize("seed", range(2))
+def test_sites_that_need_two_rounds_leave_the_others_their_rate(seed):
+    simulation = create_simulation(24, 10, seed=seed, link_offsets=(1, 5))
+    simulation.checker.eligibility.slowness.has_hidden_fault = True
+    simulation.get_visit_s = ([2] * 18 + [4] * 3 + [8] * 2 + [15]).__getitem__
+    simulation.loop.run_for(30)
+    # In the tour's order, these sites make about 5.3 updates a second.
+    assert len(list_authors(collect_records(simulation, 40), Kind.UPDATE)) >= 0.9 * 5.3 * 40
 
-    check_known_bug_with_seeds(has_full_rate, 2)
+
+def test_last_sites_of_a_tour_keep_their_share():
+    simulation = create_simulation(20, 8, link_offsets=(1, 5))
+    simulation.checker.eligibility.slowness.has_hidden_fault = True
+    simulation.get_visit_s = lambda site: 2.0 * simulation.random.uniform(0.4, 1.6)
+    simulation.loop.run_for(10)
+    counts = Counter(list_authors(collect_records(simulation, 100), Kind.UPDATE))
+    assert min(counts.values()) >= 0.85 * median(counts.values())

@@ -23,6 +23,7 @@ from parallax_walk.engine.visits.pass_time import (
     count_waiting_results,
     get_earliest_pass_time,
     get_pass_time,
+    get_protection_end,
     get_unblocking_time,
     has_backlog,
 )
@@ -127,6 +128,10 @@ class EarlyTurn:
         elif schedule.turnaround_s and schedule.depth:
             count = self._lookahead.pass_count
             is_late = self._lookahead.has_short_notice(schedule, self._needed_at)
+            if is_started and not (count or is_late):
+                update_count = self._lookahead.updates_since_pass
+                end = get_protection_end(schedule, context.site, origin_at, update_count)
+                unblocking_at = max(unblocking_at, end)
             pass_at = get_pass_time(
                 schedule,
                 context.site,

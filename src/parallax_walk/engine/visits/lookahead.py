@@ -69,6 +69,7 @@ class Lookahead:
         self._available_since = math.inf
         # The passes since this site's last turn that ended otherwise.
         self.pass_count = 0
+        self.updates_since_pass = math.inf
         # Whether a removal of notes has ended a visit since a turn last took a result.
         self.has_discarded_visit = False
 
@@ -135,6 +136,7 @@ class Lookahead:
 
     def record_pass(self, record: Record) -> None:
         self.pass_count += 1
+        self.updates_since_pass = 0
         if (visit := self._visit) is None:
             return
         visit.pass_count += 1
@@ -146,6 +148,7 @@ class Lookahead:
     def release_visit(self, record: Record | None = None) -> None:
         """Call this when a turn has taken the result, with the record of its update."""
         visit, self.pass_count, self.has_discarded_visit = self._visit, 0, False
+        self.updates_since_pass += record is not None
         # A result that is discarded twice may be the cause of it.
         if visit is not None and record is not None and not visit.was_proposed:
             visit.was_proposed = True

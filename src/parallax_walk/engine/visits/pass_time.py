@@ -21,6 +21,10 @@ MIN_GRACE_S = 0.05
 MAX_PACING_SLOWDOWN = 1.7
 # A site up to MAX_PROTECTED_SLOWDOWN has an update in each group of this many turns.
 MAX_TURNS_PER_UPDATE = 4
+# The last sites of a tour start last, and would pass in most rounds. Waiting results therefore end
+# no visit before it has had a turnaround, or the ratio if the site has passed within that many
+# updates. See journal/ready-sites-first.md.
+REPEATED_PASS_TURNAROUND_RATIO, PASS_MEMORY_UPDATE_COUNT = 1.6, 8
 
 
 def can_start_in_time(schedule: Schedule, site: int) -> bool:
@@ -57,6 +61,17 @@ def get_unblocking_time(
     # Before the first update, the first result shows what is typical.
     typical_s = schedule.turnaround_s or blocking_since - received_at
     return blocking_since + max(MIN_GRACE_S, _get_grace_ratio(schedule) * typical_s)
+
+
+def get_protection_end(
+    schedule: Schedule, site: int, origin_at: float, updates_since_pass: float
+) -> float:
+    """Return until when waiting results cause no pass of `site`, whose visit has started."""
+    if not (schedule.may_await_results(site) and can_start_in_time(schedule, site)):
+        return -math.inf
+    is_repeated = updates_since_pass < PASS_MEMORY_UPDATE_COUNT
+    ratio = REPEATED_PASS_TURNAROUND_RATIO if is_repeated else 1.0
+    return origin_at + ratio * schedule.turnaround_s
 
 
 def _get_grace_ratio(schedule: Schedule) -> float:

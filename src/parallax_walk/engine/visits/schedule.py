@@ -33,7 +33,7 @@ MIN_TIMED_VISIT_COUNT = 16
 # Slow links count against their sites while at most this many, or this share, have them.
 MIN_SLOW_SITE_LIMIT, SLOW_SITE_LIMIT_SHARE = 4, 0.1
 # A site without a result lets others go first if its turnaround is at most this many rounds.
-MAX_DEFERRED_ROUND_COUNT = 2
+MAX_DEFERRED_ROUND_COUNT = 1.5
 # From this depth on, a holder keeps its update until a successor has a result. That delays one of
 # the visits that run at once.
 MIN_HOLDING_DEPTH = 8
