@@ -62,7 +62,6 @@ def test_site_that_runs_almost_half_the_time_keeps_its_turns():
     check_known_bug(authors.count(1) >= len(authors) // 5 - 1 > 0, authors)
 
 
-@expect_failure("a stall within a visit excludes its site for the whole debt")
 def test_site_returns_soon_after_two_suspensions_within_its_visits():
     simulation = ScriptedSimulation(5, walk=WalkSettings())
     checker = simulation.checker
@@ -70,9 +69,15 @@ def test_site_returns_soon_after_two_suspensions_within_its_visits():
         assert any(wait_for_event(simulation, "visit_started") == 1 for _ in range(20))
         suspend_sites(simulation, [1], 1, 1.85, 3)
     position = checker.chosen[-1].position
-    is_in_time = simulation.loop.run_until(lambda: checker.last_update_positions[1] > position, 15)
-    assert simulation.loop.run_until(lambda: checker.last_update_positions[1] > position, 130)
-    check_known_bug(is_in_time)
+    assert simulation.loop.run_until(lambda: checker.last_update_positions[1] > position, 15)
+
+
+def test_site_that_is_suspended_in_every_visit_leaves_the_route():
+    simulation = ScriptedSimulation(5, walk=WalkSettings())
+    for _ in range(4):
+        assert any(wait_for_event(simulation, "visit_started") == 1 for _ in range(20))
+        suspend_sites(simulation, [1], 1, 1.85, 3)
+    assert simulation.list_excluded_sites() == [1]
 
 
 @pytest.mark.parametrize("suspended_count", [3, 5])

@@ -16,6 +16,8 @@ MAX_EXCLUSION_MS = 600_000
 # A site without a debt stays on the route after a delay of up to the first time. After a longer
 # one, it is off the route for the second.
 FREE_DELAY_MS, FIRST_EXCLUSION_MS = 5_000, 60_000
+# Stalls within the successful visits of a stable site exclude it once this much of them is unpaid.
+MAX_UNPAID_STALL_MS = 4_000
 # A delay that another site, or an outage, may have caused is charged as at most this.
 MAX_UNCERTAIN_DELAY_MS = 4_000
 # Charges for consecutive turns of a site are at most this many rounds apart.
@@ -41,7 +43,8 @@ def charge_delay(
     previous = debts.pop(holder, None)
     debt_ms = DEBT_FACTOR * delay_ms + (previous.paid_at_ms - now_ms if previous else 0)
     debt_ms = min(debt_ms, MAX_EXCLUSION_MS)
-    if previous is not None or is_unstable:
+    is_short = not (has_failed or is_uncertain) and debt_ms <= DEBT_FACTOR * MAX_UNPAID_STALL_MS
+    if is_unstable or (previous is not None and (previous.excluded_until_ms or not is_short)):
         # The site returns with a debt, so its next delay excludes it at once, and for longer.
         excluded_until_ms, paid_at_ms = now_ms + debt_ms, now_ms + 2 * debt_ms
     else:
