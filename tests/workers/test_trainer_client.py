@@ -211,6 +211,24 @@ def test_dead_or_hung_worker_fails_the_visit_and_is_replaced(fork_server, monkey
     asyncio.run(run())
 
 
+def test_killed_worker_fails_its_visit_before_the_deadline_and_is_replaced(fork_server):
+    async def run():
+        async with start_trainer(fork_server.create_config()) as trainer:
+            await fork_server.wait_for_worker_count(0)
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+            (worker,) = fork_server.list_workers()
+            trainer.kill_worker("no visit is running")
+            assert trainer.is_ready
+            worker.suspend()
+            asyncio.get_running_loop().call_later(0.1, trainer.kill_worker, "it has hung")
+            with pytest.raises(WorkerError, match="it has hung"):
+                await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, 1000)
+            await wait_until(lambda: trainer.is_ready and not worker.is_running())
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+
+    asyncio.run(run())
+
+
 def test_diverged_visit_is_refused_and_the_worker_survives(fork_server):
     async def run():
         async with start_trainer(fork_server.create_config()) as trainer:

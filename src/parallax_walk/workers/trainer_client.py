@@ -168,6 +168,11 @@ class TrainerClient:
                 "training.sequence_length",
             )
 
+    def kill_worker(self, cause: str) -> None:
+        """Replace the worker if it is running a visit, which then fails with `cause`."""
+        if self._runner is not None and self._callback is not None:
+            self._runner.connection.fail(cause)
+
     def cancel_visit(self) -> None:
         if self._runner is not None and self._callback is not None:
             if time.monotonic() >= self._visit_deadline:
