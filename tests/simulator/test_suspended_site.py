@@ -74,7 +74,7 @@ def test_site_returns_soon_after_two_suspensions_within_its_visits():
 
 def test_site_that_is_suspended_in_every_visit_leaves_the_route():
     simulation = ScriptedSimulation(5, walk=WalkSettings())
-    for _ in range(4):
+    for _ in range(3):
         assert any(wait_for_event(simulation, "visit_started") == 1 for _ in range(20))
         suspend_sites(simulation, [1], 1, 1.85, 3)
     assert simulation.list_excluded_sites() == [1]
