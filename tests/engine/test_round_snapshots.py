@@ -92,7 +92,7 @@ def test_learner_sends_the_snapshots_without_reading_its_log_again(monkeypatch):
     simulation, loads, load = create_simulation(SITE_COUNT), [], WeightFiles.load
     learner = list_keepers(simulation)[-1]
     files, traffic = simulation.hosts[learner].engine.weights.files, Traffic(simulation)
-    monkeypatch.setattr(WeightFiles, "load", lambda *x: loads.append(x[0]) or load(*x))
+    monkeypatch.setattr(WeightFiles, "load", lambda *x, **y: loads.append(x[0]) or load(*x, **y))
     monkeypatch.setattr(backup_writer, "SNAPSHOT_INTERVAL", 4)
     simulation.wait_for_saves(30)
     senders = [site for site, _, message in traffic.frames if isinstance(message, SnapshotNotice)]

@@ -80,11 +80,16 @@ class Provenance:
             counted_through_step=origin.counted_through_step if version.step else 0,
             run=manifest.get_run_number(version.run),
             is_base_model=version.weights_hash in list_base_hashes(manifest),
+            uncounted_update_count=_count_uncounted_updates(manifest, origin) if positions else 0,
         )
 
     def _record_origins(self, records: list[Record]) -> None:
         for item in records:
             step_count = item.visit.step_count if item.kind is Kind.UPDATE and item.visit else 0
+            if item.recovery is not None and item.recovery.loss is not None:
+                # Its weights need not be those of its parent.
+                self._recent.clear()
+                continue
             self._recent.append(
                 _RecordSummary(item.hash, item.parent_hash, item.step, item.author, step_count)
             )
@@ -111,6 +116,13 @@ class Provenance:
                 step = record.step - 1
             record, step = parent, step if parent is None else parent.step
         return Origin(time.time(), step, positions)
+
+
+def _count_uncounted_updates(manifest: Manifest, origin: Origin) -> int:
+    """Return how many updates the positions of `origin` may lack, because of earlier recoveries."""
+    details = manifest.recovery.record.recovery if manifest.recovery else None
+    counts = details.uncounted_updates if details else ()
+    return sum(count for step_offset, count in counts if step_offset <= origin.counted_through_step)
 
 
 def describe_privacy(manifest: Manifest) -> PrivacyBound:

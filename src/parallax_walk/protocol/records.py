@@ -144,6 +144,9 @@ class RecoveryDetails(Extensible, frozen=True):
     # Ended generations that absent acceptors could revive, each with a step beyond which it had
     # saved nothing when it ended. Oldest first.
     last_saved_steps: tuple[tuple[int, int], ...] = ()
+    # The step offsets of the recoveries whose weights were newer than their walk state, each with
+    # the number of updates that its data positions lack. Oldest first.
+    uncounted_updates: tuple[tuple[int, int], ...] = ()
 
 
 class Header(Extensible, frozen=True):

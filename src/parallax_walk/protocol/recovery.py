@@ -128,6 +128,9 @@ def create_recovery_entry(
         versions = [*versions, published]
         is_published = weights.weights_hash == published.weights_hash
         step = max(step_offset + weights.total_update_count, published.step + (not is_published))
+        if (count := weights.total_update_count - parent.total_update_count) > 0:
+            uncounted_updates = (*choices.uncounted_updates, (step_offset, count))
+            choices = replace(choices, uncounted_updates=uncounted_updates)
     version = Version(
         step,
         weights.weights_hash,

@@ -54,6 +54,8 @@ class ModelCard(msgspec.Struct, frozen=True):
     values_hash: str | None = None
     # Whether this is the untrained adapter of its run.
     is_base_model: bool = False
+    # `training_steps_by_site` lacks up to this many updates, of which only the weights survived.
+    uncounted_update_count: int = 0
 
 
 class SiteCredentials(NamedTuple):
@@ -148,6 +150,9 @@ def verify_export(directory: Path, ca_path: Path) -> ModelCard:
 
 def list_facts(card: ModelCard) -> list[tuple[str, str]]:
     site_count = sum(map(bool, card.training_steps_by_site.values()))
+    updates = f"{card.update_count:,}, from at most {site_count:,} sites"
+    if count := card.uncounted_update_count:
+        updates = f"{card.update_count:,}; the sites of up to {count:,} of them are unknown"
     return [
         ("Consortium", f"{card.consortium}, genesis {card.genesis_hash}"),
         ("Run", str(card.run)),
@@ -155,7 +160,7 @@ def list_facts(card: ModelCard) -> list[tuple[str, str]]:
         ("Weights hash", card.weights_hash),
         ("Date", f"{card.date:%Y-%m-%d %H:%M} UTC or earlier"),
         ("Base model", " at ".join(filter(None, [card.base_model, card.base_model_revision]))),
-        ("Updates", f"{card.update_count:,}, from at most {site_count:,} sites"),
+        ("Updates", updates),
         ("Privacy", card.privacy.statement),
         ("Exported by", f"{card.exported_by}, under manifest {card.manifest_serial}"),
     ]
@@ -164,7 +169,12 @@ def list_facts(card: ModelCard) -> list[tuple[str, str]]:
 def render_card(card: ModelCard) -> str:
     """Return Markdown with the front matter that model hubs read."""
     bound = "These include the steps of earlier runs, and those that a rollback discarded."
-    if card.counted_through_step > card.step:
+    if card.uncounted_update_count:
+        bound += (
+            f" They are counted through step {card.counted_through_step}, and are incomplete: a "
+            f"recovery kept up to {card.uncounted_update_count:,} updates whose records were lost."
+        )
+    elif card.counted_through_step > card.step:
         bound += f" They are upper bounds, counted through step {card.counted_through_step}."
     base_model = msgspec.json.encode(card.base_model).decode()
     lines = [
