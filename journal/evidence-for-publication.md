@@ -42,6 +42,21 @@ required 90%. Spending up to 1/6 gives 43% (100 runs), because measurements beco
 training budget. That buys nothing: the older version's true loss is on average 0.05 below the walk's, since it is the luckiest one so far. The test now accepts
 an older version there if its loss is at most the walk's. And three sites of 10 now hold even a gain of 1 in a few runs of 100, until the next measurement.
 
+A second attempt varied how the budget is spread, on 150 runs each (seeds 1000 to 1149).
+
+| Change | Runs with a recent version | Versions published | True loss of the last one | Training budget |
+|---|---|---|---|---|
+| None | 43% | 17 | 2.948 | 0 |
+| 2% of the remaining budget a report, instead of 5% | 17% | 16 | 2.945 | 0 |
+| Twice the wait between measurements | 66% | 13 | 2.961 | 0 |
+| Four times the wait | 55% | 9 | 2.962 | 0 |
+| Training patients | 89% | 24 | 2.959 | 15% |
+| Training patients, and up to 1/6 | 94% | 19 | 2.965 | 5% |
+
+No spreading of the held-out budget can reach 90%. The walk is about 0.1 above its luckiest version, which leaves 0.1 of the limit, so a check needs an error near 0.05.
+That costs 5% of the whole budget, and then passes about half of the time. The last two thirds of a run therefore need three or four checks. A site does not know when the run ends, so
+every tripling of the step needs as many, and a run of 30 days has nine triplings: about 160% of the budget. Every variant that is more recent also serves a higher loss, so the rule stays.
+
 ## Examples that no held-out patient has
 
 After `data prepare --held-out-fraction 0` with examples, the share of examples was still drawn from the held-out text. Versions were published by

@@ -22,8 +22,6 @@ range can only refuse further charges. The range and the visit count are compute
 finds its own field. A start that 0.6.0 stored is converted under the limit that holds at the first visit after the
 upgrade. Storing a start takes 0.4 s after 1,000 visits, once per run and split.
 
-**What remains.** An independent test lost the budget file after a handover. No reservation has the first run's start, so the
-share counted from 0 again, and the site stopped at 61% instead of 80%. Nothing is spent by that, and a higher `budget_share`
-resumes it. Taking the share anew was rejected, because every first run would then exceed its share after a new disk.
+**A lost file** at first lost the start too: see [that bug](lost-file-forgot-the-start-of-a-share.md).
 
 **Test.** `tests/training/test_run_budget.py`, and the fixture of 0.6.0 in `tests/releases/test_budget_file.py`.

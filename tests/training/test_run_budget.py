@@ -108,14 +108,14 @@ def test_budget_file_goes_on_in_a_new_consortium(tmp_path, share):
     assert 0.9 * share <= (spent - start) / (1 - start) <= share + 1e-9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no reservation has the run's start")
 def test_first_run_keeps_its_share_if_an_inherited_budget_file_is_lost(tmp_path):
     budget, privacy = PrivacyBudget(tmp_path / "budget.db"), replace(PRIVACY, budget_share=0.5)
     enter_consortium(budget, b"first")
     train_run(budget, PRIVACY, max_visit_count=8)
-    reservation = enter_consortium(budget, b"second").forecast.spent
+    result = enter_consortium(budget, b"second")
+    reading = Reading(result.forecast.spent, share_start=result.share_start)
     expected = budget.get_run_budget("training", privacy).end_share
     budget.path.unlink()
     exchange = BudgetExchange(budget, Continuity.REBOOTED, None, time.time())
-    exchange.exchange_spending(ExchangeRequest(Reading(reservation), privacy, b"second"), True)
+    exchange.exchange_spending(ExchangeRequest(reading, privacy, b"second"), True)
     assert budget.get_run_budget("training", privacy).end_share == pytest.approx(expected)

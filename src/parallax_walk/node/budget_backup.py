@@ -307,7 +307,7 @@ class BudgetBackup:
         named_ids = own.other_enrolment_ids if own else frozenset()
         cohort = (own or stored or requested).cohort
         if is_due or requested.other_enrolment_ids - named_ids or requested.cohort != cohort:
-            self._has_requested = True
+            self._has_requested, reservations.share_start = True, self._result.share_start
             reservations.request_reservation(requested)
 
     def _poll_files(self) -> None:

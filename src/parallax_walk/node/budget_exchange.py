@@ -14,6 +14,7 @@ from parallax_walk.protocol.reservations import (
     Guarantee,
     Reading,
     Reservation,
+    ShareStart,
     UnknownCause,
     find_unknown_cause,
     select_stricter,
@@ -31,7 +32,11 @@ from parallax_walk.training.privacy.history import (
     ReservationUse,
     convert_to_bounds,
 )
-from parallax_walk.training.privacy.run_budget import record_new_consortium
+from parallax_walk.training.privacy.run_budget import (
+    create_share_start,
+    record_new_consortium,
+    restore_share_start,
+)
 
 
 class ExchangeRequest(NamedTuple):
@@ -66,6 +71,7 @@ class ExchangeResult(NamedTuple):
     write_error: str | None
     # Whether the files have releases, and were verified in the request's consortium.
     has_spent_budget: bool
+    share_start: ShareStart | None
 
 
 class BudgetExchange:
@@ -127,6 +133,7 @@ class BudgetExchange:
             write_error,
             request.genesis_hash in history.step_offsets
             and bool(history.has_costs or history.cohort.number),
+            create_share_start(history, request.settings),
         )
         return self._result
 
@@ -233,8 +240,10 @@ def _verify_history(history: History, reading: Reading, request: ExchangeRequest
             history.unverified_run = history.run_id, cause
             return
     history.verified_run_id = history.run_id
-    if history.step_offsets and request.genesis_hash not in history.step_offsets:
+    is_new = request.genesis_hash not in history.step_offsets
+    if history.step_offsets and is_new:
         record_new_consortium(history, request.settings)
+    restore_share_start(history, reading.share_start, replaces_own=is_new)
     history.step_offsets[request.genesis_hash] = max(step_offset, reading.step_offset)
     if history.reservation_use.run_id != history.run_id:
         counted_run_id = reading.reservation.run_id if reading.reservation else -1

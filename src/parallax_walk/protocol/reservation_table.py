@@ -12,7 +12,7 @@ import msgspec
 
 from parallax_walk.protocol.quorums import has_replacement_quorum, has_witness_quorum
 from parallax_walk.protocol.records import Record
-from parallax_walk.protocol.reservations import Guarantee, Reservation, select_stricter
+from parallax_walk.protocol.reservations import Guarantee, Reservation, ShareStart, select_stricter
 
 MAX_BATCH_COUNT = 64
 
@@ -22,6 +22,8 @@ class SiteEntry(msgspec.Struct, frozen=True, array_like=True):
     guarantee: Guarantee | None = None
     # The strictest guarantee with which the site ran before it could confirm its enrolment.
     provisional_guarantee: Guarantee | None = None
+    # Release 0.6.0 drops this field, so no comparison of two sites' entries may include it.
+    share_start: ShareStart | None = None
 
     def merge_copy(self, other: "SiteEntry") -> "SiteEntry":
         own = self.reservation
@@ -29,6 +31,7 @@ class SiteEntry(msgspec.Struct, frozen=True, array_like=True):
             own.merge_copy(other.reservation) if own else other.reservation,
             select_stricter(self.guarantee, other.guarantee),
             select_stricter(self.provisional_guarantee, other.provisional_guarantee),
+            max(filter(None, [self.share_start, other.share_start]), default=None),
         )
 
 

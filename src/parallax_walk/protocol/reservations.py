@@ -187,6 +187,19 @@ class ReleasePermit:
         )
 
 
+class ShareStart(NamedTuple):
+    """What a site had spent when its share for `PrivacySettings.run_id` began.
+
+    No safety rule reads it. The first three fields order a site's values.
+    """
+
+    process_run_id: RunId
+    cohort_number: int
+    visit_count: int
+    run_id: int
+    costs: tuple[tuple[SplitName, Order, FiniteFloat], ...]
+
+
 class Reading(NamedTuple):
     """What the members store for a site, as of a record witnessed after its process started."""
 
@@ -194,6 +207,7 @@ class Reading(NamedTuple):
     step_offset: int = 0
     # As in `TableState`.
     has_earlier_entries: bool = True
+    share_start: ShareStart | None = None
 
 
 class FileEvidence(NamedTuple):

@@ -13,7 +13,13 @@ from parallax_walk.engine.reservations.stored_table import StoredTable
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.protocol.reservation_table import MAX_BATCH_COUNT, SiteEntry, select_batch_id
-from parallax_walk.protocol.reservations import Guarantee, Reading, ReleasePermit, Reservation
+from parallax_walk.protocol.reservations import (
+    Guarantee,
+    Reading,
+    ReleasePermit,
+    Reservation,
+    ShareStart,
+)
 
 RETRY_INTERVAL_S = 2.0
 # Another site's result waits this long for the end of a turn, and then gets a record of its own.
@@ -32,6 +38,8 @@ class Reservations:
         self._serial = 0
         # Set while a result waits for a reservation.
         self.is_result_waiting = False
+        # Sent with each request. A request counts as witnessed with or without it.
+        self.share_start: ShareStart | None = None
         self.poll_listeners: list[Callable[[], None]] = []
         # The entry that is not witnessed yet, and this site's entries in the announced batches.
         self._request: SiteEntry | None = None
@@ -70,8 +78,10 @@ class Reservations:
         """Return None until the table is complete as of a round after this process's start."""
         if not self.stored.is_current:
             return None
-        state = self.stored.table.state
-        return Reading(self.own_entry.reservation, state.step_offset, state.has_earlier_entries)
+        state, entry = self.stored.table.state, self.own_entry
+        return Reading(
+            entry.reservation, state.step_offset, state.has_earlier_entries, entry.share_start
+        )
 
     def request_reservation(self, reservation: Reservation) -> None:
         """`reservation` must include all that `read_reservation` showed to be spent."""
@@ -114,7 +124,7 @@ class Reservations:
             self._send_request(self._request)
 
     def _set_request(self, entry: SiteEntry) -> None:
-        self._request, self._sent_at = entry, -math.inf
+        self._request, self._sent_at = replace(entry, share_start=None), -math.inf
         self._context.request_poll()
 
     def _is_request_in(self, batch_id: int) -> bool:
@@ -132,6 +142,7 @@ class Reservations:
             if self._is_request_urgent:
                 self._collector.remind_holder()
         elif self._replica.has_rejoined and (sites := acceptors & view.durable):
+            entry = replace(entry, share_start=self.share_start)
             # The sites agree on the committee even while their views of the network differ.
             context.network.send(min(sites), ReservationRequest(entry, self._is_request_urgent))
         else:
@@ -162,7 +173,7 @@ class Reservations:
         if announcement.is_urgent:
             self._urgent_batch_id = batch.batch_id
         if self._request is not None and self._site_id in batch.entries:
-            entries[batch.batch_id] = batch.entries[self._site_id]
+            entries[batch.batch_id] = replace(batch.entries[self._site_id], share_start=None)
             if len(entries) > MAX_BATCH_COUNT:
                 del entries[next(iter(entries))]
         if self._is_request_urgent or origin == self._context.site:

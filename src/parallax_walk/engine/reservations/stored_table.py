@@ -185,8 +185,8 @@ class StoredTable:
 
     def _merge_entries(self, entries: Mapping[str, SiteEntry]) -> None:
         for site_id in self.table.merge_entries(entries):
-            value = msgspec.msgpack.encode((site_id, self.table.entries[site_id]))
-            self._hashes[site_id] = compute_hash(value)[:ENTRY_HASH_SIZE]
+            value = msgspec.msgpack.encode((site_id, entry := self.table.entries[site_id]))
+            self._hashes[site_id] = _compute_entry_hash(site_id, entry)
             index = self._indexes.setdefault(site_id, len(self._indexes))
             self._replica.writer.set_value(get_reservation_key(index), value)
 
@@ -198,3 +198,9 @@ class StoredTable:
         if (value := msgspec.msgpack.encode((state, len(self._indexes)))) != self._stored_state:
             self._stored_state = value
             self._replica.writer.set_value(RESERVATIONS_KEY, value)
+
+
+def _compute_entry_hash(site_id: str, entry: SiteEntry) -> bytes:
+    """It covers the fields that release 0.6.0 has."""
+    fields = entry.reservation, entry.guarantee, entry.provisional_guarantee
+    return compute_hash(msgspec.msgpack.encode((site_id, fields)))[:ENTRY_HASH_SIZE]
