@@ -69,6 +69,20 @@ Release 0.6.0 collapsed again in its third run, and the new engine in none. **Th
 The idle nodes take 60 cores and wake together, with 83 to a machine. The dip of the second run and the fetch timeouts are unexplained. In the traced run, acceptors held some due requests for 3 to 9 s without computing.
 The first 20 s are slow in every run. At its first start each site also announces its guarantee to all others, which took 6 million frames. I did not examine whether that is the cause.
 
+### Why checkpoints were late
+
+One further run of `b8a3ebff`, of 310 s on 24 machines, had `benchmarks.handoff.trace_stalls` in every node. It had 1,206 fetch timeouts, and 1,159 of them were for checkpoints, in about 25 bursts of one cohort each.
+
+| What the acceptor was doing | Cause |
+|---|---|
+| Nothing, for up to 14 s | It had reported a lagging log and got no more diffs, but [kept its requests](bugs/lagging-acceptor-held-its-requests.md) |
+| Waiting for one diff or one record, while later ones arrived | Its relay was busy. It then [fetched complete weights](bugs/late-log-fetched-complete-weights.md) |
+| Summing, for 1 to 5 s | Its machine was 80% busy, and its threads also checked diffs and replayed the log for such fetches |
+
+Sites reported a lag 16 times. Most had [joined the log 7 to 10 s before](bugs/joining-log-was-taken-for-slow.md), as a learner or after an earlier report. Four of the seven changes of acceptors replaced such a site.
+The dip at 280 s was one machine that stalled until its links timed out. Garbage collections took up to 0.45 s at an acceptor, three times over 0.25 s, and explain none of the bursts.
+The simulator was of no use at this size: 10 s of 2,000 sites took it 12 minutes and 16 GB.
+
 ## 84 MB at depth 16
 
 The window starts at 70 s, and the runs lasted 203 to 283 s. All but the first of `cd6ee57b` published a version.

@@ -50,7 +50,7 @@ SCALED_FIELDS = {"data", "diff"}
 # The engine's constants in bytes that are compared with link rates or with sizes of weights.
 SCALED_CONSTANTS = {
     *("CONTROL_SIZE", "MIN_CHUNK_SIZE", "RELAYED_CHUNK_SIZE", "MAX_CHUNK_SIZE", "MIN_BULK_SIZE"),
-    *("MIN_PART_SIZE", "ENCODED_BYTES_PER_S", "MEMORY_BUDGET_BYTES"),
+    *("MIN_PART_SIZE", "ENCODED_BYTES_PER_S", "MEMORY_BUDGET_BYTES", "SCRUB_BYTES_PER_S"),
     *(
         "ACCEPTOR_MEMORY_BUDGET_BYTES",
         "BASE_BUDGET_BYTES",

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from parallax_walk.engine import messages
 from parallax_walk.engine.checkpoints.messages import (
+    CheckpointRefused,
     PathLost,
     StartNotice,
     create_start_notice,
@@ -146,6 +147,7 @@ class FuzzedNetwork:
         network.send(peer, GapRequest(record.slot, record.slot + 1))
         network.send(peer, StoredDiffRequest(record.weights_hash))
         network.send(peer, PathLost(1))
+        network.send(peer, CheckpointRefused(1))
         chain = simulation.hosts[site].engine.replica.latest.chain
         network.send(peer, TokenTail(chain.anchor.rank, chain.entries[-1]))
         network.send(peer, RelayProbe(record.visit.diff_hash))

@@ -82,7 +82,7 @@ def test_two_slow_links_limit_all_links_of_their_site():
 def test_log_that_catches_up_only_briefly_is_lagging():
     monitor = LagMonitor()
     for tick in range(120):
-        monitor.record_state(tick % 20 < 16, tick / 10, tick / 10, download_s=0)
+        monitor.record_state(2000 * (tick % 20 < 16), tick / 10, tick / 10, download_s=0)
     assert monitor.is_lagging(12)
 
 

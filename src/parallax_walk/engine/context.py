@@ -9,6 +9,7 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.engine.disk_queue import DiskQueue
 from parallax_walk.engine.events import Event
 from parallax_walk.engine.host import Host
+from parallax_walk.engine.overload import OverloadMonitor
 from parallax_walk.engine.routing.congestion import CongestionMonitor
 from parallax_walk.engine.routing.network import Network
 from parallax_walk.engine.suspensions import SuspensionMonitor
@@ -54,6 +55,7 @@ class Context:
         self.random = Random(host.boot_id)
         self.visit_backoff = VisitBackoff(self.get_time)
         self.suspensions = SuspensionMonitor(self.get_time)
+        self.overload = OverloadMonitor()
         self.congestion = CongestionMonitor()
         self.event_counts: Counter[str] = Counter()
         # Set when the process is about to stop and must hand on its duties.

@@ -94,6 +94,8 @@ class SiteEngine:
         self._tick_at = float("inf")
         # The earliest time of a requested poll, or 0 without a limit.
         self._next_poll_at = 0.0
+        # When the last frame arrived, and the longest time without any since the tick was due.
+        self._received_at, self._silence_s = float("-inf"), 0.0
         self._polled_at, self._save_started_at = host.clock.get_time(), float("-inf")
         self._save_hashes: Set[bytes] = set()
         self._save_slot = 0
@@ -212,6 +214,7 @@ class SiteEngine:
         self.request_poll()
 
     def receive_frame(self, neighbor: int, frame: bytes) -> None:
+        self._measure_silence(self._host.clock.get_time())
         self.context.network.receive_frame(neighbor, frame)
         if not self._is_poll_requested:
             return
@@ -324,12 +327,20 @@ class SiteEngine:
                 return
         self._poll()
 
+    def _measure_silence(self, now: float) -> None:
+        self._silence_s = max(self._silence_s, now - max(self._received_at, self._tick_at))
+        self._received_at = now
+
     def _detect_suspension(self, now: float) -> None:
         context, delay_s = self.context, now - self._tick_at
-        suspensions = context.suspensions
+        self._measure_silence(now)
+        # A queue of messages also delays a tick. In the log, that shows as a lag instead.
+        is_queued = self.diff_log.is_following and self._silence_s <= MIN_TICK_DELAY_S
+        self._silence_s = 0.0
         if delay_s > MIN_TICK_DELAY_S:
             self._tick_at = float("inf")
-            suspensions.record_suspension(self._polled_at)
+            if not is_queued:
+                context.suspensions.record_suspension(self._polled_at)
         if delay_s > timeouts.SUSPENSION_THRESHOLD_S:
             self._watchdog.restart_timeout()
             self._receiver.record_suspension()
@@ -420,11 +431,12 @@ class SiteEngine:
 
     def _update_yielding(self) -> bool:
         """A yielding site sets `is_lagging` too, so that release 0.6.0 picks the same successor."""
-        suspensions = self.context.suspensions
+        suspensions, topology = self.context.suspensions, self.context.topology
         is_yielding = self.diff_log.lag.update_yielding(
             self.context.get_time(),
             lambda: self._coordinator.find_coordinator() == self.context.site,
             suspensions.is_unstable and suspensions.get_message_delay_s() > 0,
+            lambda: sum(map(topology.is_yielding, self.replica.anchor.child_acceptor_sites)),
         )
         if is_yielding != self._was_yielding:
             self._was_yielding = is_yielding

@@ -220,7 +220,11 @@ class Topology:
 
     def has_lagging_log(self, site: int) -> bool:
         item = self.advertisements.get(site)
-        return item is not None and item.is_lagging and not decode_extensions(item).is_yielding
+        return item is not None and item.is_lagging and not self.is_yielding(site)
+
+    def is_yielding(self, site: int) -> bool:
+        item = self.advertisements.get(site)
+        return item is not None and decode_extensions(item).is_yielding
 
     def is_running(self, holder: Holder) -> bool:
         site, boot_id = holder

@@ -1,5 +1,6 @@
 """An acceptor's answers to the sites whose turns are near. Nothing here can affect safety."""
 
+import math
 from collections.abc import Callable, Collection
 from functools import partial
 from operator import attrgetter
@@ -14,7 +15,7 @@ from parallax_walk.engine.checkpoints.cohorts import (
 )
 from parallax_walk.engine.checkpoints.delivery import Delivery
 from parallax_walk.engine.checkpoints.logged_weights import Checkpoint, LoggedWeights
-from parallax_walk.engine.checkpoints.messages import CheckpointRequest, PathLost
+from parallax_walk.engine.checkpoints.messages import CheckpointRefused, CheckpointRequest, PathLost
 from parallax_walk.engine.checkpoints.waiting import WaitingRequest, mark_due_requests
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_log import DiffLog
@@ -30,6 +31,8 @@ from parallax_walk.protocol.records import Record
 REQUEST_LIFETIME_S = 6.0
 # When a source fails, its cohort's retries arrive within this time, and each is already overdue.
 RETRY_GATHERING_S = 0.15
+# A site whose log is behind refuses the requests that have been due for this long.
+REFUSAL_DELAY_S = 0.5
 # Data may be on its way for this long, and the failure of a link takes seconds to show.
 PATH_WATCH_S = 60.0
 # A delta from a site's previous checkpoint is smaller than one from the published version.
@@ -64,6 +67,8 @@ class Distributor:
         self._watched_edges: object = None
         # Earlier checkpoints and versions by hash, each with the slot at which it expires.
         self._bases: dict[bytes, tuple[Weights, int]] = {}
+        # Since when requests have been due while the log was behind.
+        self._blocked_since = math.inf
         self._schedule: Schedule | None = None
         # The schedule and the head's slot for which all requests have been examined.
         self._examined: tuple[Schedule, int] | None = None
@@ -86,6 +91,7 @@ class Distributor:
             self._waiting = {site: x for site, x in self._waiting.items() if x.expires_at > now}
             mark_due_requests(self._context, self._waiting, self._schedule, head)
         self._answer_due_requests(self._schedule)
+        self._refuse_blocked_requests()
         self._send_due_prefetches(self._schedule)
         if self._waiting:
             self._logged.extend_sum(head)
@@ -155,6 +161,17 @@ class Distributor:
             self._send_deltas(rounded, current, schedule, is_prefetch=False)
 
         self._round_checkpoint(checkpoint, items.values(), schedule, send_rounded)
+
+    def _refuse_blocked_requests(self) -> None:
+        """Their sites then turn to the next acceptor together, and so still share a checkpoint."""
+        now, due = self._context.get_time(), [site for site, x in self._waiting.items() if x.due_at]
+        is_blocked = bool(due) and self._diff_log.is_behind
+        self._blocked_since = min(self._blocked_since, now) if is_blocked else math.inf
+        if now - self._blocked_since >= REFUSAL_DELAY_S:
+            self._blocked_since = math.inf
+            for site in due:
+                request_id = self._waiting.pop(site).request.request_id
+                self._context.network.send(site, CheckpointRefused(request_id))
 
     def _send_due_prefetches(self, schedule: Schedule) -> None:
         due = {site: x.prefetch_at for site, x in self._waiting.items() if x.prefetch_at}

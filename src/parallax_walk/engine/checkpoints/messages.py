@@ -85,4 +85,10 @@ class PathLost(Message, frozen=True, tag=88):
     request_id: int
 
 
-CheckpointMessage = CheckpointRequest | DeltaChunk | StartNotice | PathLost
+class CheckpointRefused(Message, frozen=True, tag=89):
+    """The sender's log lacks the weights for `request_id`. Release 0.6.0 ignores this."""
+
+    request_id: int
+
+
+CheckpointMessage = CheckpointRequest | DeltaChunk | StartNotice | PathLost | CheckpointRefused

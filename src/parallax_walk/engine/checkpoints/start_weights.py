@@ -18,6 +18,7 @@ from parallax_walk.engine.checkpoints.cohorts import (
 from parallax_walk.engine.checkpoints.delivery import DELTA_CHUNK_SIZE
 from parallax_walk.engine.checkpoints.logged_weights import Checkpoint
 from parallax_walk.engine.checkpoints.messages import (
+    CheckpointRefused,
     CheckpointRequest,
     DeltaChunk,
     PathLost,
@@ -27,6 +28,7 @@ from parallax_walk.engine.checkpoints.messages import (
 )
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.replica_view import ReplicaView
+from parallax_walk.engine.timeouts import MAX_ROUND_INTERVAL_S
 from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.engine.weights.assembly import Assembly
 from parallax_walk.engine.weights.cache import CachedWeights, apply_and_verify, decode_and_verify
@@ -45,6 +47,9 @@ REPEAT_INTERVAL_S = 2.0
 # A second request adds to an overload, so long visits wait longer for the first. Before the first
 # update, the turnaround is not known.
 STALL_TIMEOUT_S, STALL_TURNAROUND_SHARE, FIRST_TURNAROUND_S = 1.5, 0.5, 10.0
+# A late answer still comes in time while the site's turn is more than this many turnarounds and the
+# age of its certificate away. It waits for one for at most this long, before it asks elsewhere.
+SLACK_TURNAROUND_COUNT, MAX_SLACK_WAIT_S = 1.5, 15.0
 # An acceptor that has failed this site is asked last for this long.
 SOURCE_PENALTY_S = 60.0
 # The diffs of a tail are summed once this many wait, or when they are complete.
@@ -94,6 +99,12 @@ class _Attempt:
         return None
 
 
+def _has_slack(schedule: Schedule, distance: int) -> bool:
+    """In an overload the token is slow too, and a second request would double the work."""
+    needed_s = SLACK_TURNAROUND_COUNT * schedule.turnaround_s + MAX_ROUND_INTERVAL_S
+    return distance * schedule.record.typical_interval_ms / 1000 > needed_s
+
+
 class StartWeights:
     def __init__(self, context: Context, replica: ReplicaView, weights: WeightStore) -> None:
         self._context = context
@@ -112,6 +123,7 @@ class StartWeights:
         context.network.subscribe(DeltaChunk, self._receive_chunk)
         context.network.subscribe(StartNotice, self._receive_notice)
         context.network.subscribe(PathLost, self._receive_path_loss)
+        context.network.subscribe(CheckpointRefused, self._receive_refusal)
 
     @property
     def is_busy(self) -> bool:
@@ -194,6 +206,7 @@ class StartWeights:
         if (
             attempt.source not in context.topology.get_view().reachable
             or not (is_acceptor or is_arriving)
+            or (not is_arriving and self._has_better_source(attempt))
             or (attempt.has_begun and not attempt.target and not is_ancestor(attempt.known, tail))
             # The source ends a tail without notice if an election has discarded a part of it.
             or (attempt.weights and not is_arriving and tail.epoch > attempt.known.epoch)
@@ -201,9 +214,24 @@ class StartWeights:
             self._attempt = None
         elif (idle_s := now - attempt.progress_at) > STALL_TIMEOUT_S and (
             idle_s > self._get_timeout_s(attempt, schedule)
+            and (idle_s > MAX_SLACK_WAIT_S or not _has_slack(schedule, distance))
         ):
             context.log_event(events.FetchTimedOut(source=context.get_site_id(attempt.source)))
             self._fail_attempt(attempt)
+
+    def _has_better_source(self, attempt: _Attempt) -> bool:
+        """A source that reports a lagging log gets no more diffs, and so will not answer."""
+        is_lagging = self._context.topology.has_lagging_log
+        source = self._choose_source(attempt.timing) if is_lagging(attempt.source) else None
+        return source is not None and not is_lagging(source)
+
+    def _choose_source(self, timing: Timing) -> int | None:
+        """Return the best acceptor without a recent failure, or else that with the oldest."""
+        context = self._context
+        min_time = context.get_time() - SOURCE_PENALTY_S
+        self._failed_at = {site: at for site, at in self._failed_at.items() if at > min_time}
+        sources = rank_sources(context, self._replica.anchor, timing.cohort)
+        return min(sources, key=lambda site: self._failed_at.get(site, -math.inf), default=None)
 
     def _get_timeout_s(self, attempt: _Attempt, schedule: Schedule) -> float:
         """Allow for the encoding, and for one chunk on a slow or congested path."""
@@ -227,11 +255,8 @@ class StartWeights:
     def _send_request(self, tail: Record, timing: Timing) -> None:
         context, now = self._context, self._context.get_time()
         if self._attempt is None:
-            min_time = now - SOURCE_PENALTY_S
-            self._failed_at = {site: at for site, at in self._failed_at.items() if at > min_time}
-            if not (sources := rank_sources(context, self._replica.anchor, timing.cohort)):
+            if (source := self._choose_source(timing)) is None:
                 return
-            source = min(sources, key=lambda site: self._failed_at.get(site, -math.inf))
             self._attempt = _Attempt(context.create_id(), source, timing, tail, now)
             self._attempt_count += 1
         attempt = self._attempt
@@ -266,6 +291,12 @@ class StartWeights:
         attempt = self._attempt
         if attempt and attempt.request_id == message.request_id and attempt.result is None:
             self._attempt = None
+            self._context.request_poll()
+
+    def _receive_refusal(self, origin: int, message: CheckpointRefused) -> None:
+        attempt = self._attempt
+        if attempt and attempt.request_id == message.request_id and attempt.target is None:
+            self._attempt, self._failed_at[origin] = None, self._context.get_time()
             self._context.request_poll()
 
     def _receive_chunk(self, origin: int, chunk: DeltaChunk) -> None:

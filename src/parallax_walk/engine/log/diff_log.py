@@ -12,7 +12,7 @@ from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.diff_pool import DiffPool
 from parallax_walk.engine.log.diff_summary import DiffSummary
-from parallax_walk.engine.log.lag import LagMonitor
+from parallax_walk.engine.log.lag import MAX_CURRENT_LAG_MS, LagMonitor
 from parallax_walk.engine.log.recipients import (
     get_spare_timeout_s,
     has_log,
@@ -40,12 +40,10 @@ MIN_CHECKPOINT_INTERVAL, MAX_CHECKPOINT_INTERVAL = 24, 256
 MAX_LAG_COUNT = 4 * MAX_UNCOMMITTED_COUNT
 # Below both, MAX_LOG_LENGTH diffs and a halving of the grid cannot take a weight beyond int32.
 MAX_DELTA, MAX_MAGNITUDE = 2**17, 2**28
-# The wait for a record that is committed before it arrives.
-RECORD_TIMEOUT_S = 0.2
+# The wait for a record that is committed before it arrives, and that while no link has changed.
+RECORD_TIMEOUT_S, LATE_RECORD_TIMEOUT_S = 0.2, 1.0
 # After this long without a commit, a log may start from the weights of an uncommitted election.
 STALL_TIMEOUT_S = 2.0
-# A log is current while it lacks no committed record that is older than this.
-MAX_CURRENT_LAG_MS = 1000
 FETCH_PURPOSE = "log"
 
 DiffsCallback = Callable[[list[tuple[bytes, bytes]] | ParallaxError], None]
@@ -69,8 +67,12 @@ class DiffLog:
         self._unlinked_hashes: set[bytes] = set()
         self._observed_chain: Chain | None = None
         self._committed_at = self._connected_at = context.get_time()
+        # The newest slot on disk and the number of live links, at `_connected_at`.
+        self._connected_slot = self._link_count = 0
+        # The last slot whose diff may have been staged before this site began to follow.
+        self._backlog_slot = 0
         self._uncommitted_since = math.inf
-        self.lag = LagMonitor()
+        self.lag, self._lag_ms = LagMonitor(), math.inf
         self._target = WeightTarget(context, weights, FETCH_PURPOSE, ACCEPTOR_PRIORITY)
         self._appended_hash = b""
         self._chain_length = self._magnitude_bound = 0
@@ -85,6 +87,11 @@ class DiffLog:
     @property
     def is_lagging(self) -> bool:
         return self.lag.is_lagging(self._context.get_time())
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether the log lacks committed records that a quorum has long had."""
+        return self._lag_ms > MAX_CURRENT_LAG_MS * self._context.overload.slowdown
 
     def store_checkpoint(self, entry: CachedWeights) -> None:
         """Write committed weights as a snapshot, which releases the diffs before them."""
@@ -146,18 +153,30 @@ class DiffLog:
         context, now = self._context, self._context.get_time()
         is_log_site = has_log(context, chain) and is_follower(context, chain)
         is_log_site = is_log_site and self._replica.is_caught_up
-        self.is_following = is_log_site and not self._is_spare(chain)
+        was_following, self.is_following = (
+            self.is_following,
+            is_log_site and not self._is_spare(chain),
+        )
+        if self.is_following and not was_following:
+            self._backlog_slot = chain.tail.slot + self._count_waiting_diffs(chain.tail)
         if self.is_following:
             self._follow_chain(chain)
         else:
             self._target.committed = self._observed_chain = self._chain_key = None
-            self._chain_length, self._pool.is_log_current = 0, False
+            self._chain_length, self._lag_ms, self._pool.is_log_current = 0, math.inf, False
             self._unlogged.clear()
             if chain.tail.next_holder == context.holder:
                 self.observe_chain(chain)
-        is_behind = is_log_site and not self._pool.is_log_current
         download_s = context.snapshot_size / context.network.slowest_bytes_per_s
-        self.lag.record_state(is_behind, self._committed_at, now, download_s)
+        has_backlog = self.is_following and chain.anchor.slot < self._backlog_slot
+        slowdown = math.inf if has_backlog else context.overload.slowdown
+        self.lag.record_state(
+            self._lag_ms if is_log_site else 0,
+            self._committed_at,
+            now,
+            download_s,
+            slowdown,
+        )
         self._pool.poll()
 
     def find_missing_author(self) -> int | None:
@@ -197,6 +216,11 @@ class DiffLog:
             and self._pool.has_failed(get_diff_hash(record) or b"")
         ]
 
+    def _count_waiting_diffs(self, tail: Record) -> int:
+        """Their authors send them all to a new site of the log, which is then late but not slow."""
+        depth = self._context.manifest.training.get_lookahead_depth(tail.update_count)
+        return min(depth, len(self._context.manifest.sites), tail.update_count)
+
     def _is_spare(self, chain: Chain) -> bool:
         """Only a voter can end a stall, and a gap between two bursts of updates is no stall."""
         context, now = self._context, self._context.get_time()
@@ -208,7 +232,8 @@ class DiffLog:
         return not is_needed and is_spare_acceptor(context, chain, context.site)
 
     def _record_commits(self, records: list[Record]) -> None:
-        self._committed_at = self._context.get_time()
+        self._committed_at, tail = self._context.get_time(), self._replica.latest.chain.tail
+        self._context.overload.record_commit(tail.walk_time_ms - records[-1].walk_time_ms)
         if self.is_following:
             self.observe_records(records)
 
@@ -300,16 +325,18 @@ class DiffLog:
             missing.append(record)
             record = self._records.get(record.parent_hash) if len(missing) < MAX_LAG_COUNT else None
         if record is not None:
-            self._connected_at = now
+            self._connected_at, self._link_count = now, self._context.network.count_links()
+            self._connected_slot = record.slot
             self._measure_chain(record)
         lag_ms = anchor.walk_time_ms - missing[-1].walk_time_ms if missing else 0
         self._pool.is_log_current = record is not None and lag_ms <= MAX_CURRENT_LAG_MS
+        self._lag_ms = self._measure_gap_ms(anchor) if record is None else lag_ms
         if record is not None and not files.is_verified(record.weights_hash):
             # Weights that are in memory already are not loaded, so only a write verifies the file.
             if self._weights.require(FETCH_PURPOSE, record.weights_hash, list, ACCEPTOR_PRIORITY):
                 self._weights.store(record.weights_hash)
         elif record is None:
-            if now - self._connected_at > RECORD_TIMEOUT_S:
+            if now - self._connected_at > self._get_record_timeout_s():
                 self._restart_log(chain)
         elif missing and self._needs_weights(missing[-1]):
             if missing[-1].slot <= anchor.slot:
@@ -320,6 +347,28 @@ class DiffLog:
             self._store_committed_weights()
         else:
             self._target.committed = None
+
+    def _measure_gap_ms(self, anchor: Record) -> float:
+        """Return the lag of a log that lacks records, or infinity if it has stopped advancing.
+
+        If all records are later than their commits, the newest gap never closes.
+        """
+        now, files = self._context.get_time(), self._files
+        if now - self._connected_at > self._get_record_timeout_s():
+            return math.inf
+        stored = (x for x in self._records.values() if files.is_verified(x.weights_hash))
+        newest = max(stored, key=lambda record: record.rank, default=None)
+        if newest is None or not is_on_line(newest, anchor):
+            return math.inf
+        if newest.slot > self._connected_slot:
+            self._connected_at, self._connected_slot = now, newest.slot
+        return anchor.walk_time_ms - newest.walk_time_ms
+
+    def _get_record_timeout_s(self) -> float:
+        """Without a failed link the record waits at a busy relay, as a download would."""
+        context = self._context
+        is_late = context.network.count_links() == self._link_count
+        return LATE_RECORD_TIMEOUT_S * context.overload.slowdown if is_late else RECORD_TIMEOUT_S
 
     def _measure_chain(self, newest: Record) -> None:
         """Count the committed diffs after the last checkpoint, given the newest weights on disk."""

@@ -37,6 +37,9 @@ REQUEST_TIMEOUT_S, RETRY_INTERVAL_S = 0.5, 1.0
 MAX_TIMEOUT_FACTOR, TIMEOUT_DECAY = 16.0, 0.8
 # A check that failed on this machine, as for lack of memory, is repeated on demand after this time.
 CHECK_RETRY_INTERVAL_S = 0.25
+# A site that joins the log gets all diffs that wait for the token at once. Only this many of them
+# are checked at a time, which leaves a thread for those that records name, and for the weights.
+MAX_EARLY_CHECK_COUNT = 2
 
 
 @dataclass(slots=True)
@@ -125,6 +128,9 @@ class DiffPool:
         self._logged = _DiffQueue(context, LOGGED_TIMEOUT_S, lambda: 0)
         self._incoming: dict[tuple[int, bytes], _Incoming] = {}
         self._fetches: dict[bytes, _Fetch] = {}
+        # The diffs that no record has named and whose checks have not started, as an ordered set.
+        self._unchecked_hashes: dict[bytes, None] = {}
+        self._check_count = 0
         # When a chunk last came from each site, and from any.
         self._chunk_times: dict[int, float] = {}
         self._chunk_time = self._expired_at = float("-inf")
@@ -153,7 +159,17 @@ class DiffPool:
             queue.add_diff(diff_hash, diff := PooledDiff(blob))
         if receipt_site is not None:
             diff.receipt_sites.append(receipt_site)
-        self._check_diff(diff_hash, diff)
+        if diff.summary is not None or diff_hash in self._fetches:
+            self._check_diff(diff_hash, diff)
+        else:
+            self._unchecked_hashes[diff_hash] = None
+            self._start_early_checks()
+
+    def _start_early_checks(self) -> None:
+        while self._unchecked_hashes and self._check_count < MAX_EARLY_CHECK_COUNT:
+            del self._unchecked_hashes[diff_hash := next(iter(self._unchecked_hashes))]
+            if diff := self.get_diff(diff_hash):
+                self._check_diff(diff_hash, diff)
 
     def _count_expected_diffs(self) -> int:
         context = self._context
@@ -174,11 +190,17 @@ class DiffPool:
             if self._fetches.pop(diff_hash, None):
                 context.request_poll()
 
+        def finish_job(result: DiffSummary | ParallaxError) -> None:
+            self._check_count -= 1
+            finish_check(result)
+            self._start_early_checks()
+
         if diff.summary is not None:
             finish_check(diff.summary)
         elif context.get_time() >= diff.check_at:
             diff.check_at, count = math.inf, context.manifest.max_parameter_count
-            context.host.run_compute(partial(summarize_diff, diff.blob, count), finish_check)
+            self._check_count += 1
+            context.host.run_compute(partial(summarize_diff, diff.blob, count), finish_job)
 
     def mark_logged(self, diff_hash: bytes) -> None:
         if diff := self._waiting.pop_diff(diff_hash):
@@ -248,9 +270,11 @@ class DiffPool:
         self._waiting.evict_diffs()
         self._logged.evict_diffs()
         # No record may name a diff without receipts, so nothing else would repeat a failed check.
+        self._unchecked_hashes = {key: None for key in self._unchecked_hashes if self.get_diff(key)}
         for diff_hash, diff in self._waiting.diffs.items():
             if diff.summary is None and diff.receipt_sites:
-                self._check_diff(diff_hash, diff)
+                self._unchecked_hashes[diff_hash] = None
+        self._start_early_checks()
         fetches, incoming = self._fetches.items(), self._incoming.items()
         self._fetches = {k: x for k, x in fetches if now - x.required_at < 2 * RETRY_INTERVAL_S}
         self._incoming = {k: x for k, x in incoming if now - x.updated_at < ASSEMBLY_TIMEOUT_S}

@@ -10,6 +10,7 @@ from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.reservations.collector import Collector
 from parallax_walk.engine.reservations.messages import BatchAnnouncement, ReservationRequest
 from parallax_walk.engine.reservations.stored_table import StoredTable
+from parallax_walk.engine.retries import RetryTimer
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.protocol.reservation_table import MAX_BATCH_COUNT, SiteEntry, select_batch_id
@@ -21,7 +22,7 @@ from parallax_walk.protocol.reservations import (
     ShareStart,
 )
 
-RETRY_INTERVAL_S = 2.0
+RETRY_INTERVAL_S, MAX_RETRY_INTERVAL_S = 2.0, 16.0
 # Another site's result waits this long for the end of a turn, and then gets a record of its own.
 MAX_TURN_WAIT_S = 1.0
 _EMPTY_ENTRY = SiteEntry()
@@ -46,6 +47,9 @@ class Reservations:
         self._batched_entries: dict[int, SiteEntry] = {}
         self._confirmed_key: object = None
         self._sent_at = -math.inf
+        # The timer of the requests to one collector, and that site with their urgency.
+        self._timer = RetryTimer(context.network, RETRY_INTERVAL_S, MAX_RETRY_INTERVAL_S)
+        self._target: tuple[int, bool] | None = None
         self._urgent_batch_id: int | None = None
         context.network.subscribe(BatchAnnouncement, self._receive_announcement)
 
@@ -125,6 +129,7 @@ class Reservations:
 
     def _set_request(self, entry: SiteEntry) -> None:
         self._request, self._sent_at = replace(entry, share_start=None), -math.inf
+        self._target = None
         self._context.request_poll()
 
     def _is_request_in(self, batch_id: int) -> bool:
@@ -136,6 +141,7 @@ class Reservations:
         context, tail = self._context, self._replica.latest.chain.tail
         view, self._sent_at = context.topology.get_view(), context.get_time()
         acceptors = {voter.site for voter in self._replica.anchor.child_acceptors}
+        previous, self._target = self._target, None
         if self._is_request_in(tail.reservation_batch_id):
             return
         if self._is_request_in(select_batch_id(tail, context.announced_batch_ids)):
@@ -144,7 +150,12 @@ class Reservations:
         elif self._replica.has_rejoined and (sites := acceptors & view.durable):
             entry = replace(entry, share_start=self.share_start)
             # The sites agree on the committee even while their views of the network differ.
-            context.network.send(min(sites), ReservationRequest(entry, self._is_request_urgent))
+            self._target = site, is_urgent = min(sites), self._is_request_urgent
+            if self._target != previous:
+                self._timer.reset_attempts()
+            if self._timer.is_attempt_due(self._sent_at):
+                self._timer.record_attempt(self._sent_at)
+                context.network.send(site, ReservationRequest(entry, is_urgent))
         else:
             self._sent_at = -math.inf
 

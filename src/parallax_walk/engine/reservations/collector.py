@@ -18,11 +18,12 @@ from parallax_walk.engine.reservations.messages import (
     ReservationRequest,
 )
 from parallax_walk.engine.reservations.stored_table import StoredTable
+from parallax_walk.engine.retries import RetryTimer
 from parallax_walk.protocol.reservation_table import Batch
 
 # An announcement costs every member a frame, so a larger consortium has fewer of them.
 BATCH_INTERVAL_PER_SITE_S, MAX_BATCH_INTERVAL_S = 0.002, 1.0
-RETRY_INTERVAL_S = 1.0
+RETRY_INTERVAL_S, MAX_RETRY_INTERVAL_S = 1.0, 8.0
 # The limit of announced batches that no record names. It keeps a stalled walk from adding more.
 MAX_UNNAMED_BATCH_COUNT = 24
 
@@ -40,6 +41,9 @@ class Collector:
         self._pending: BatchAnnouncement | None = None
         self._stored_sites: set[int] = set()
         self._sent_at = -math.inf
+        # The timer of the pending batch's proposals, and their recipients.
+        self._timer = RetryTimer(context.network, RETRY_INTERVAL_S, MAX_RETRY_INTERVAL_S)
+        self._recipients: set[int] = set()
         context.network.subscribe(ReservationRequest, self._receive_request)
         context.network.subscribe(BatchProposal, self._receive_proposal)
         context.network.subscribe(BatchStored, self._receive_acknowledgement)
@@ -93,13 +97,19 @@ class Collector:
         is_urgent = any(item.is_urgent for item in requests.values())
         self._pending = BatchAnnouncement(batch, ancestor_ids, is_urgent)
         self._batched_requests, self._requests, self._stored_sites = requests, {}, set()
+        self._recipients = set()
         self._propose_batch(batch)
         context.host.clock.call_later(1.01 * self._get_interval_s(), context.request_poll)
 
     def _propose_batch(self, batch: Batch) -> None:
-        self._sent_at = self._context.get_time()
+        self._sent_at = now = self._context.get_time()
         sites = {voter.site for voter in self._replica.anchor.child_acceptors}
-        self._context.network.multicast(sites, BatchProposal(batch))
+        if sites != self._recipients:
+            self._recipients = sites
+            self._timer.reset_attempts()
+        if self._timer.is_attempt_due(now):
+            self._timer.record_attempt(now)
+            self._context.network.multicast(sites - self._stored_sites, BatchProposal(batch))
 
     def _receive_request(self, origin: int, request: ReservationRequest) -> None:
         pending, site_id = self._pending, self._context.get_site_id(origin)
