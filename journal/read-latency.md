@@ -160,11 +160,18 @@ One run each, with the nodes spread over machines:
 At 600 sites every read above a second during a spread waited for a publication, and the walk's rate did not fall. **At 2,000 sites the target is missed.** Its twelve slowest reads, with the refusal, began between 34 and 48 s,
 before any version. Ten of them waited for the quorum. Why was not examined.
 
+### With 84 MB
+
+The p99 of 5 to 9 s is not due to the spread. In one traced run of `b2540c00` on six machines, all 2,855 reads were answered, and the 45 slowest were all at one site.
+It gets a fifth of the reads, or two a second, and a completion takes 0.55 s of its one inference thread. Its median was 3 to 4 s from the start, and 5 to 6 s while evaluations filled its machine.
+The wait for the version was at most 0.5 s at p99 in every 20 s, and that for its weights 1.2 s. The other sites' median was 0.7 to 1.2 s.
+In one simulated run, all 600 sites had the version 27 s after its staging, and it was published after 62 s. Reads were refused only in the first 15 s of the consortium, while the sites fetched step 0.
+
 ### What stays open
 
 - **The 17 refusals** of [an earlier run](data-plane-at-scale.md) did not recur. One possible cause was found in the simulator: if every disk takes seconds for an operation, as when all nodes of a testbed share a stalled one,
-  the leases expire, because the rounds that renew them wait for writes. `tests/simulator/test_reads_with_slow_disks.py` is an expected failure. A round for an already witnessed certificate could be answered without a write,
-  but its quorum would end the earlier, open rounds, which the saves need.
+  the leases expired, because the rounds that renew them waited for writes. [That is fixed](bugs/leases-waited-for-slow-disks.md). A read still waits for a publication that the acceptors have accepted,
+  until it is witnessed. Answering it earlier needs the same proof as the next case.
 - **A partition that cuts off a quorum of acceptors** delays reads by 4.7 s among 20 simulated sites: 3.0 s until the links time out, the 1.5 s before a replacement, and 0.2 s for that. Without the delay, a cut of 3 s would cost a replacement
   and 40 s without a publication. Reads within 2 s need another proof, such as 60% of the members reporting their newest acknowledged certificate. Until the links time out, that question would have to be flooded,
   by every site with a late read, and so above all during an overload. It was not built.

@@ -7,7 +7,7 @@ import msgspec
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol import inputs, outputs
 from parallax_walk.protocol.environment import DEFAULT_BACKUP_DESIGN, Process
-from parallax_walk.protocol.forks import is_conflict
+from parallax_walk.protocol.forks import is_ancestor, is_conflict
 from parallax_walk.protocol.holder import can_take_token
 from parallax_walk.protocol.inventory import Inventory
 from parallax_walk.protocol.machine import apply_input
@@ -84,6 +84,12 @@ class Site:
 
     def has_log(self, chain):
         return self.cluster.has_lookahead
+
+    def may_skip_write(self, record):
+        stored = self.disk.state
+        acknowledged = stored.witness.acknowledged.anchor
+        is_stored = stored.identity == self.state.identity and is_ancestor(record, acknowledged)
+        return is_stored and not self.finishes_writes
 
     def has_stored_weights(self, weights_hash):
         return weights_hash in self.disk.weights_hashes

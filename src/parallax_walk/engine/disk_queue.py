@@ -58,6 +58,11 @@ class DiskQueue:
     def has_costly_writes(self) -> bool:
         return self._write_delay_s > COSTLY_WRITE_S
 
+    @property
+    def is_write_late(self) -> bool:
+        """Whether the last write or the running operation shows that the next will take long."""
+        return self.has_costly_writes or self._running_s > COSTLY_WRITE_S
+
     def schedule_batch(self, callback: Callable[[], None]) -> None:
         """Call `callback`, which starts a write, as late as possible if writes are costly.
 

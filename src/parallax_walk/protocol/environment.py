@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol
 
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.inventory import Inventory
-from parallax_walk.protocol.records import MemberList
+from parallax_walk.protocol.records import MemberList, Record
 
 
 class BackupDesign(StrEnum):
@@ -88,6 +88,9 @@ class Environment(Protocol):
 
     def has_log(self, chain: Chain) -> bool:
         """Return whether the acceptors of `chain` log diffs, as they do with lookahead."""
+
+    def may_skip_write(self, record: Record) -> bool:
+        """Return whether writes are slow, and the disk has the identity and `record` already."""
 
     def has_stored_weights(self, weights_hash: bytes) -> bool:
         """Return whether the disk has a snapshot and every diff from there to these weights."""

@@ -86,7 +86,14 @@ def receive_request(
     _store_rows(ready, environment, request)
     record_keepers(ready, environment, request)
     sites = frozenset(() if state.identity.has_lost_state else [state.holder.site])
-    ready.durable_outputs.append(AnswerCall(origin, WitnessReply(request.call_id, sites)))
+    # A round that only renews leases need not wait for the slow writes of later ones.
+    is_stored = (
+        not request.rows
+        and committed.anchor.rank <= state.witnessed.rank
+        and environment.may_skip_write(committed.anchor)
+    )
+    outputs = ready.immediate_outputs if is_stored else ready.durable_outputs
+    outputs.append(AnswerCall(origin, WitnessReply(request.call_id, sites)))
 
 
 def _store_rows(ready: Ready, environment: Environment, request: WitnessRequest) -> None:
@@ -102,7 +109,10 @@ def _store_rows(ready: Ready, environment: Environment, request: WitnessRequest)
 
 
 def receive_reply(ready: Ready, environment: Environment, reply: WitnessReply) -> None:
-    """A quorum ends the round and all earlier ones. A backup may have been lost since its start."""
+    """A quorum ends the round and the earlier ones, unless it only renews leases.
+
+    A backup may have been lost since its start.
+    """
     state, call_id = ready.state, reply.call_id
     if call_id not in state.rounds:
         return
@@ -116,7 +126,14 @@ def receive_reply(ready: Ready, environment: Environment, reply: WitnessReply) -
     if not has_witness_quorum(memberships, sites):
         ready.update_state(rounds={**state.rounds, call_id: WitnessRound(committed, sites)})
         return
-    ready.update_state(rounds={key: item for key, item in state.rounds.items() if key > call_id})
+    is_renewal = committed.anchor.rank <= state.witnessed.rank
+    ready.update_state(
+        rounds={
+            key: item
+            for key, item in state.rounds.items()
+            if key > call_id or (is_renewal and item.committed.anchor.rank > state.witnessed.rank)
+        }
+    )
     if may_witness(state, environment, committed.anchor):
         set_witnessed(ready, committed)
     if ready.state.witness is not state.witness:

@@ -14,6 +14,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.log.lag import may_lack_log
 from parallax_walk.engine.log.recipients import has_log
 from parallax_walk.engine.messages import KeepWeights, WeightsKept
+from parallax_walk.engine.retries import RetryTimer
 from parallax_walk.protocol.backups import may_witness
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.inputs import StartWitnessRound
@@ -27,6 +28,11 @@ from parallax_walk.protocol.state import get_remaining_lease_s
 TRANSITION_INTERVAL_SHARE = 0.25
 # While a round waits for backups, this many later certificates are kept, one from each interval.
 MAX_ALTERNATIVE_COUNT = 32
+# The coordinator keeps a request for a lease until a round ends, so a repeat is seldom needed.
+MAX_CONFIRMATION_INTERVAL_S = 8.0
+# If such requests have waited this long for the open rounds, as for slow disks, a round for the
+# witnessed certificate answers them. It is repeated at intervals that double up to the limit.
+RENEWAL_DELAY_S, MAX_RENEWAL_DELAY_S = 3.0, 12.0
 
 
 @dataclass(slots=True)
@@ -65,6 +71,13 @@ class Coordinator:
         self._was_round_transitional = False
         self._wakeup_at = self._requested_at = -math.inf
         self._last_request: object = None
+        self._request_timer = RetryTimer(
+            context.network, timeouts.CONFIRMATION_RESEND_INTERVAL_S, MAX_CONFIRMATION_INTERVAL_S
+        )
+        self._renewal_timer = RetryTimer(context.network, RENEWAL_DELAY_S, MAX_RENEWAL_DELAY_S)
+        # The site that has waited longest for a lease, and the call of the last round for that.
+        self._waiting_site: int | None = None
+        self._renewal_call_id = 0
         # The last result of `find_coordinator`, and its inputs. A manifest also changes the view.
         self._chosen_site: int | None = None
         self._chosen_view: object = None
@@ -117,6 +130,20 @@ class Coordinator:
             self._prepare_round(replica.committed)
         if self._preparation is not None:
             self._continue_preparation(self._preparation, is_coordinator)
+        self._renew_overdue_leases()
+
+    def _renew_overdue_leases(self) -> None:
+        replica, state, now = self._replica, self._replica.state, self._context.get_time()
+        site = next(iter(state.confirmations), None) if state.rounds else None
+        if site != self._waiting_site:
+            self._waiting_site = site
+            self._renewal_timer.reset_attempts()
+            self._renewal_timer.record_attempt(now)
+        is_current = state.witnessed.rank[:2] == state.anchor.rank[:2]
+        if site is not None and is_current and self._renewal_timer.is_attempt_due(now):
+            self._renewal_timer.record_attempt(now)
+            self._renewal_call_id = self._context.create_id()
+            replica.apply_input(StartWitnessRound(self._renewal_call_id, replica.witnessed))
 
     def _continue_preparation(self, preparation: _Preparation, is_coordinator: bool) -> None:
         record, snapshots = preparation.committed.anchor, self._backups.snapshots
@@ -139,12 +166,14 @@ class Coordinator:
         is_unstarted = replica.anchor.is_founding and not context.can_witness(replica.anchor)
         if is_unstarted or not replica.get_committee_status().has_running_quorum:
             return
-        target = coordinator, replica.anchor.rank[:2]
-        is_overdue = now - self._requested_at >= timeouts.CONFIRMATION_RESEND_INTERVAL_S
+        target = coordinator, replica.anchor.rank[:2], replica.state.lease, not remaining_s
         is_new = target != self._last_request and (
             now - self._requested_at >= get_round_interval_s(context)
         )
-        if is_overdue or is_new:
+        if is_new:
+            self._request_timer.reset_attempts()
+        if self._request_timer.is_attempt_due(now):
+            self._request_timer.record_attempt(now)
             self._requested_at, self._last_request = now, target
             request = ConfirmationRequest(context.holder.boot_id, now, is_urgent=not remaining_s)
             context.network.send(coordinator, request)
@@ -254,7 +283,7 @@ class Coordinator:
             self._start_round()
 
     def _observe_request(self, caller: int, request: MemberRequest) -> None:
-        if isinstance(request, WitnessRequest):
+        if isinstance(request, WitnessRequest) and request.call_id != self._renewal_call_id:
             record = request.committed.anchor
             is_empty = record.kind in (Kind.PASS, Kind.MEMBERSHIP) and (
                 record.weights_hash == self._round_weights_hash

@@ -9,7 +9,7 @@ from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.environment import Process
 from parallax_walk.protocol.inventory import Inventory
-from parallax_walk.protocol.records import MemberList
+from parallax_walk.protocol.records import MemberList, Record
 
 
 class SiteEnvironment:
@@ -68,6 +68,9 @@ class SiteEnvironment:
 
     def has_log(self, chain: Chain) -> bool:
         return has_log(self._context, chain)
+
+    def may_skip_write(self, record: Record) -> bool:
+        return self._context.disk.is_write_late and self._writer.has_stored_acknowledgment(record)
 
     def has_stored_weights(self, weights_hash: bytes) -> bool:
         is_blocked = weights_hash in self._weights.update_check.blocked_hashes

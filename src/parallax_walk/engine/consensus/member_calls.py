@@ -29,7 +29,8 @@ from parallax_walk.protocol.outputs import AnswerCall, CallMembers
 # The oldest calls are forgotten, since a member that has stopped never answers.
 MAX_OPEN_CALL_COUNT = 64
 # Further witness requests would only queue on a slow link, or before a slow disk.
-MAX_UNANSWERED_COUNT = 2
+# One for a witnessed certificate renews leases and needs no write, so it has a higher limit.
+MAX_UNANSWERED_COUNT, MAX_UNANSWERED_RENEWAL_COUNT = 2, 4
 
 # The caller's site, and its id for the call.
 CallKey = tuple[int, int]
@@ -69,11 +70,13 @@ class MemberCalls:
         """A new connection has an empty queue."""
         self._unanswered.pop(neighbor, None)
 
-    def _reserve_link(self, neighbor: int) -> bool:
+    def _reserve_link(self, neighbor: int, request: WitnessRequest) -> bool:
         """Return whether `neighbor` may get another witness request, and count it if so."""
         now = self._context.get_time()
         count, sent_at = self._unanswered.get(neighbor, (0, now))
-        if count >= MAX_UNANSWERED_COUNT and now - sent_at < timeouts.SILENT_CHILD_INTERVAL_S:
+        is_renewal = request.committed.anchor.rank <= self._replica.state.witnessed.rank
+        max_count = MAX_UNANSWERED_RENEWAL_COUNT if is_renewal else MAX_UNANSWERED_COUNT
+        if count >= max_count and now - sent_at < timeouts.SILENT_CHILD_INTERVAL_S:
             return False
         self._unanswered[neighbor] = count + 1, now
         return True
@@ -93,7 +96,10 @@ class MemberCalls:
         branches = [
             branch
             for branch in message.branches
-            if branch.site in neighbors and (not is_round or self._reserve_link(branch.site))
+            if branch.site in neighbors
+            and (
+                not isinstance(request, WitnessRequest) or self._reserve_link(branch.site, request)
+            )
         ]
         children = {branch.site for branch in branches}
         reply_type = WitnessReply if is_round else ReplacementReply

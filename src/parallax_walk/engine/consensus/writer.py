@@ -9,7 +9,8 @@ from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import HUNG_MESSAGE
 from parallax_walk.errors import ParallaxError
-from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.protocol.forks import is_ancestor
+from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.state import ReplicaState
 from parallax_walk.storage import layout
 
@@ -84,6 +85,14 @@ class DurableWriter:
 
     def is_value_stored(self, key: str) -> bool:
         return key not in self._values and key not in self._writing_values
+
+    def has_stored_acknowledgment(self, record: Record) -> bool:
+        stored = self._stored_state
+        return (
+            self._has_written
+            and stored.identity is self._state.identity
+            and is_ancestor(record, stored.witness.acknowledged.anchor)
+        )
 
     def call_when_stored(self, callback: Callable[[], None]) -> None:
         """Call `callback` once the current state, rows and values are on disk."""
