@@ -16,7 +16,7 @@ from parallax_walk.engine.weights.diff_inbox import LOST_SITE_TIMEOUT_S, DiffInb
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.engine.weights.initial import InitialWeights
 from parallax_walk.errors import ParallaxError
-from parallax_walk.overlay.router import PUBLICATION_PRIORITY
+from parallax_walk.overlay.router import PUBLICATION_PRIORITY, TOKEN_PRIORITY
 
 STALL_TIMEOUT_S = 2.0
 RETRY_INTERVAL_S = 0.25
@@ -25,6 +25,10 @@ RETRY_INTERVAL_S = 0.25
 VERSION_TIMEOUT_PER_SITE_S, SMALL_SITE_COUNT, MAX_VERSION_TIMEOUT_S = 0.03, 50, 15.0
 MAX_BASE_COUNT, MAX_VERSION_BASE_COUNT = 2, 3
 MAX_TRACKED_REQUEST_COUNT = 256
+# The reply to one of this many requests that have timed out still counts.
+MAX_LATE_REQUEST_COUNT = 8
+# While no link changes, a source that owes a version gets no second request for this long.
+REPEAT_TIMEOUT_S = 120.0
 # A lower limit on the speed of encoding, used in timeouts.
 ENCODED_BYTES_PER_S = 20e6
 
@@ -43,6 +47,9 @@ class Request:
     updated_at: float
     # The sites on the expected paths of the request and of its reply.
     path_sites: set[int]
+    # When the request was sent, and the number of live links then.
+    sent_at: float
+    link_count: int
     assembly: Assembly = field(default_factory=Assembly)
 
 
@@ -53,6 +60,8 @@ class Fetch:
     required_at: float
     request: Request | None = None
     is_busy: bool = False
+    # The requests for a version that timed out before their first chunk, oldest first.
+    late_requests: list[Request] = field(default_factory=list)
     failed_sources: set[int] = field(default_factory=set)
     timeout_count: int = 0
     retry_at: float = float("-inf")
@@ -186,12 +195,16 @@ class Fetcher:
             if request.priority >= PUBLICATION_PRIORITY:
                 count = max(0, len(self._context.manifest.sites) - SMALL_SITE_COUNT)
                 timeout_s += min(count * VERSION_TIMEOUT_PER_SITE_S, MAX_VERSION_TIMEOUT_S)
+            elif request.priority > TOKEN_PRIORITY:
+                timeout_s *= self._context.overload.slowdown
             # The token does not wait out the backoff of a request for a discarded update.
             if request.weights_hashes[0] in lineage or request.priority >= PUBLICATION_PRIORITY:
                 timeout_s *= 1.5 ** min(fetch.timeout_count, 5)
             if idle_s < timeout_s:
                 return True
             fetch.timeout_count += 1
+            if not request.assembly.has_begun and request.priority >= PUBLICATION_PRIORITY:
+                fetch.late_requests = [*fetch.late_requests, request][-MAX_LATE_REQUEST_COUNT:]
             self._context.log_event(
                 events.FetchTimedOut(source=self._context.get_site_id(request.source))
             )
@@ -218,6 +231,10 @@ class Fetcher:
                 fetch.retry_at = context.get_time() + RETRY_INTERVAL_S
             return
         source = min(sources, key=lambda site: context.network.get_cost_s(site, size))
+        if queued := self._find_queued_request(fetch, source):
+            fetch.late_requests.remove(queued)
+            fetch.request, queued.updated_at = queued, context.get_time()
+            return
         # All sites ask for a version with the same base, so that one encoding serves them all.
         base_count = MAX_BASE_COUNT if priority < PUBLICATION_PRIORITY else 0
         bases: dict[bytes, Weights | None] = {
@@ -234,13 +251,32 @@ class Fetcher:
             del self._sent_priorities[next(iter(self._sent_priorities))]
         paths = (context.network.get_path(source, length) for length in (CONTROL_SIZE, size))
         path_sites = {site for path in paths for site in path or ()}
+        now, link_count = context.get_time(), context.network.count_links()
         fetch.request = Request(
-            request_id, source, lineage, bases, priority, context.get_time(), path_sites
+            request_id, source, lineage, bases, priority, now, path_sites, now, link_count
         )
         context.network.send(
             source,
             WeightsRequest(request_id, lineage, list(bases), priority, fetch.is_after_damage),
         )
+
+    def _find_queued_request(self, fetch: Fetch, source: int) -> Request | None:
+        """A second reply would wait in the same queue, and delay those to other sites."""
+        now, link_count = self._context.get_time(), self._context.network.count_links()
+        for item in fetch.late_requests:
+            is_recent = now - item.sent_at < REPEAT_TIMEOUT_S
+            if is_recent and (item.source, item.link_count) == (source, link_count):
+                return item
+        return None
+
+    def _resume_late_request(self, request_id: int, has_reply: bool) -> None:
+        """The first reply to begin is used, also if its request has timed out."""
+        for fetch in self._fetches.values():
+            for request in [item for item in fetch.late_requests if item.request_id == request_id]:
+                fetch.late_requests.remove(request)
+                is_receiving = fetch.is_busy or (fetch.request and fetch.request.assembly.has_begun)
+                if has_reply and not is_receiving:
+                    fetch.request = request
 
     def _find_fetch(self, request_id: int) -> tuple[Fetch, Request] | None:
         for fetch in self._fetches.values():
@@ -249,6 +285,7 @@ class Fetcher:
         return None
 
     def _receive_missing(self, origin: int, message: WeightsMissing) -> None:
+        self._resume_late_request(message.request_id, has_reply=False)
         if found := self._find_fetch(message.request_id):
             fetch, _ = found
             fetch.request, fetch.redirect_site = None, message.redirect_site
@@ -265,6 +302,7 @@ class Fetcher:
             self._inbox.record_progress()
 
     def _receive_chunk(self, origin: int, chunk: WeightsChunk) -> None:
+        self._resume_late_request(chunk.request_id, has_reply=True)
         found = self._find_fetch(chunk.request_id)
         if found is None:
             if (priority := self._sent_priorities.get(chunk.request_id)) is not None:
