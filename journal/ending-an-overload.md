@@ -63,7 +63,7 @@ One run of `205781c5`, on 13 cores of a shared machine, and none of release 0.6.
 | All 120 nodes | 5.7, 1 (18%) | 9.5, 0.1 (1%) | 23 s |
 
 So the overload ended with its cause, but with all nodes starved the walk nearly stood: 120 nodes need more than one core without any update, and their links timed out.
-**The checker reported a violation of P5.** One site had its last turn 20 s after the shortage, and none in the following 375 updates, against a bound of 239. The cause was not found, and no test reproduces it.
+**The checker reported a violation of P5.** One site had its last turn 20 s after the shortage, and none in the following 375 updates, against a bound of 239. [Links that had seemed slow](bugs/cpu-shortage-left-slow-links.md) probably kept it off the route.
 
 ## What stands in the way
 

@@ -100,4 +100,6 @@ The successor was built, without a limit. With the nearest site, an acceptor cou
   That entry also has the small consortium with a few much slower sites, which [made a fifth fewer updates](bugs/last-sites-of-a-tour-lost-updates.md#the-limit-on-deferral) than release 0.6.0.
 - **A site's fourth turn** keeps the token until the site has a result, to protect its quarter of the updates. A hung site looks the same, and held it for up to eight visits among ten simulated sites.
   That needs a round shorter than about three turnarounds, and is an expected failure.
+  No rule on times alone can fix it. Among those ten sites the fourth turn comes seven turnarounds into the visit, so a site that has just become eight times slower needs one more to keep to three passes.
+  Until then it looks like a hung one. A fix needs a sign of progress from the worker.
 - **The mean age** is still up to a twentieth above the depth among 600 sites, and a fifth among those 24. Sites that need about a round count for less than they take.

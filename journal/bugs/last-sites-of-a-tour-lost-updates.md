@@ -18,7 +18,7 @@ All figures are simulated, with the limit of 1.5 rounds below. Those of the 32 s
 The last two rows are alike here. The last was chosen because a rare slow visit in a large consortium then holds the token for less time, which was not measured.
 
 **Cost.** 4 to 11% of the rate with such unpredictable visits and rounds of two or three turnarounds. None under churn: 120 sites at depth 50 with the visits and a fifth of the faults of `fleet-churn`
-had 52.0 and 51.8 sites computing, against 51.8 and 51.6 before both changes.
+had 52.0 and 51.8 sites computing, against 51.8 and 51.6 before both changes. Nor with visits of 0.5 s: those sites committed 29.1 and 29.2 updates a second at depth 40 with CPU costs, against 29.3 and 29.1.
 
 **Not built.** An earlier start for the last sites takes the same time out of the others' window. Rounds that overlap would remove the barrier, but the token would need each site's previous turn to keep the bound.
 

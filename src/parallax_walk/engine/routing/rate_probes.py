@@ -1,7 +1,8 @@
 """Measuring a slow link again, since paths send it no other data.
 
 A *renewal* keeps the rate of a link that is still slow from expiring. A *check* withdraws the rate
-of one that is not, as after a shortage of CPU time at either end. See journal/gray-links.md.
+of one that is not, as after a shortage of CPU time at either end.
+See journal/bugs/cpu-shortage-left-slow-links.md.
 """
 
 import math
