@@ -98,6 +98,22 @@ def test_site_list_recognizes_the_texts_in_an_unrelated_directory(tmp_path):
     assert "--same-text" in report["error"]
 
 
+@pytest.mark.parametrize("moved_count", [3, 4])
+@pytest.mark.parametrize("is_snapshot", [False, True])
+def test_removal_finds_reissued_notes_whose_old_copies_are_deleted(
+    tmp_path, moved_count, is_snapshot
+):
+    store_rows(tmp_path, *(rows := build_rows(1)))
+    new_rows = build_rows(2, TEXTS[:moved_count])
+    if is_snapshot:
+        options = ["--snapshot", "--allow-erasing=4"]
+        store_rows(tmp_path, *rows[moved_count:], *new_rows, options=options)
+    else:
+        store_rows(tmp_path, *((*row, VOID) for row in rows[:moved_count]), *new_rows)
+    assert run_remove(tmp_path, "--patient=1")["unanswered"] and read_all_notes(tmp_path) == []
+    assert run_remove(tmp_path, "--patient=1", *SAME)["error"] is None
+
+
 def test_templates_of_a_removed_patient_ask_nothing(tmp_path):
     store_rows(tmp_path, *build_rows(1), *build_rows(2, "xyz"), *build_rows(3, TEXTS[1:2]))
     assert run_remove(tmp_path, "--patient=1")["error"] is None

@@ -1,6 +1,6 @@
 """Finds the pairs of record numbers that share texts, or a note that the site's list names."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable
 
 from parallax_walk.notes.digests import DIGEST_BYTES, KEY_BYTES, hash_text
@@ -43,13 +43,12 @@ WHERE id_digest IS NULL AND patient != x''
             AND {format_prefix_test("value", "text_value")}))
 GROUP BY text_value"""
 _IS_WITHDRAWN = format_entry_test(Kind.PATIENT, "patient")
-# Each text that a withdrawn patient has had, whether or not it was ever stored.
 _CREATE_WITHDRAWN_TEXTS = """CREATE TEMPORARY TABLE withdrawn_texts (
     text_digest, patient, PRIMARY KEY (text_digest, patient), UNIQUE (patient, text_digest))"""
 _COPY_WITHDRAWN_TEXTS = f"""INSERT OR IGNORE INTO withdrawn_texts SELECT text_digest, patient
 FROM {{}} WHERE text_digest NOT IN (x'', ?) AND patient IN (
     SELECT value FROM withdrawal_entries WHERE kind = '{Kind.PATIENT}' AND is_withdrawn)"""
-# The new notes with an identifier and such a text.
+# The new notes with an identifier and a withdrawn patient's text.
 _SELECT_REISSUED_NOTES = f"""
 SELECT text_digest, patient, min(row_id) FROM new_rows CROSS JOIN staged USING (row_id)
 WHERE id_digest IS NOT NULL AND patient != x'' AND action IN {LIVE_ACTIONS}
@@ -59,10 +58,6 @@ WHERE id_digest IS NOT NULL AND patient != x'' AND action IN {LIVE_ACTIONS}
 GROUP BY text_digest"""
 _SELECT_WITHDRAWN_HOLDERS = f"""{_SELECT_HOLDERS} UNION SELECT * FROM (
     SELECT patient FROM withdrawn_texts WHERE text_digest = ?1 LIMIT {_MAX_HOLDER_COUNT})"""
-_SELECT_SHARED_STORED_TEXTS = """
-SELECT text FROM notes CROSS JOIN texts USING (note_id) WHERE unit_id = ?1 AND EXISTS (
-    SELECT 1 FROM notes AS other WHERE text_digest = notes.text_digest AND unit_id != ?1)
-GROUP BY +text_digest"""
 _SELECT_LISTED_OWNERS = f"""
 SELECT patient, substr(value, {DIGEST_BYTES + 1}), row_id
 FROM withdrawal_entries CROSS JOIN staged ON key = substr(value, 1, {DIGEST_BYTES})
@@ -79,40 +74,64 @@ def add_staged_pairs(patients: Patients) -> None:
         _add_reissued_pairs(patients)
 
 
+class WithdrawnTexts:
+    """Each text that a withdrawn patient has had, stored or not. Valid for one transaction."""
+
+    def __init__(self, patients: Patients) -> None:
+        tables, key, withdrawals = patients.tables, patients.tables.key, patients.withdrawals
+        self._patients, numbers = patients, set(withdrawals.list_values(Kind.PATIENT))
+        tables.execute(_CREATE_WITHDRAWN_TEXTS)
+        for table in ("heads", "history"):
+            tables.execute(_COPY_WITHDRAWN_TEXTS.format(table), (key.empty_text,))
+        rows = (
+            (key.digest_hash(key.decrypt_hashes(value[:KEY_BYTES])), value[KEY_BYTES:])
+            for value in withdrawals.list_values(Kind.TEXT_OF_PATIENT)
+            if value[KEY_BYTES:] in numbers
+        )
+        tables.writer.execute_many("INSERT OR IGNORE INTO withdrawn_texts VALUES (?, ?)", rows)
+        self._members: dict[bytes, list[bytes]] = defaultdict(list)
+        for number in numbers:
+            self._members[patients.find_unit_root(number)].append(number)
+
+    def list_holders(self, text_digest: bytes) -> set[bytes]:
+        rows = self._patients.tables.execute(_SELECT_WITHDRAWN_HOLDERS, (text_digest,))
+        return {self._patients.find_unit_root(number) for (number,) in rows if number}
+
+    def list_texts(self, root: bytes) -> set[bytes]:
+        query = "SELECT text_digest FROM withdrawn_texts WHERE patient = ?"
+        execute = self._patients.tables.execute
+        return {row[0] for number in self._members[root] for row in execute(query, (number,))}
+
+
 def add_requested_pairs(patients: Patients, numbers: list[bytes]) -> None:
     """Call it before erasing these patients, whose texts another number may have too."""
-    tables = patients.tables
-    for unit_id in set(map(patients.find_holder, numbers)) - {0}:
-        rows = tables.execute(_SELECT_SHARED_STORED_TEXTS, (unit_id,))
-        holders = Counter(_list_holders(patients, _encrypt_text(tables, text)) for (text,) in rows)
-        for pair, text_count in holders.items():
-            is_withdrawn = (patients.withdrawals.is_withdrawn((Kind.PATIENT, n)) for n in pair)
-            if len(pair) != 2 or all(is_withdrawn):
-                continue
+    if not numbers:
+        return
+    withdrawn = patients.withdraw_linked_numbers()
+    withdrawn_texts = WithdrawnTexts(patients)
+    for root in set(map(patients.find_unit_root, numbers)):
+        stored_texts = _list_stored_texts(patients, root)
+        texts = stored_texts | withdrawn_texts.list_texts(root)
+        shared: dict[bytes, set[bytes]] = defaultdict(set)
+        for text_digest in texts:
+            if len(others := withdrawn_texts.list_holders(text_digest) - {root}) == 1:
+                shared[others.pop()].add(text_digest)
+        for other, shared_texts in shared.items():
             # One text is a template, unless it is all that the removed patient has.
-            query = "SELECT count(DISTINCT text_digest) FROM notes WHERE unit_id = ?"
-            if text_count > 1 or tables.writer.read_integer(query, unit_id) == 1:
-                patients.add_pair(pair[0], pair[1], Cause.TEXTS)
+            is_evidence = len(shared_texts) > 1 or shared_texts in (texts, stored_texts)
+            if is_evidence and other not in withdrawn:
+                patients.add_pair(root, other, Cause.TEXTS)
+
+
+def _list_stored_texts(patients: Patients, number: bytes) -> set[bytes]:
+    query = "SELECT DISTINCT text_digest FROM notes WHERE unit_id = ?"
+    return {item for (item,) in patients.tables.execute(query, (patients.find_holder(number),))}
 
 
 def _add_reissued_pairs(patients: Patients) -> None:
     """A merge may give the notes of a withdrawn patient a new number and new identifiers."""
-    tables, key, withdrawals = patients.tables, patients.tables.key, patients.withdrawals
-    tables.execute(_CREATE_WITHDRAWN_TEXTS)
-    for table in ("heads", "history"):
-        tables.execute(_COPY_WITHDRAWN_TEXTS.format(table), (key.empty_text,))
-    withdrawn = set(withdrawals.list_values(Kind.PATIENT))
-    rows = (
-        (key.digest_hash(key.decrypt_hashes(value[:KEY_BYTES])), value[KEY_BYTES:])
-        for value in withdrawals.list_values(Kind.TEXT_OF_PATIENT)
-        if value[KEY_BYTES:] in withdrawn
-    )
-    tables.writer.execute_many("INSERT OR IGNORE INTO withdrawn_texts VALUES (?, ?)", rows)
-
-    def list_holders(text_digest: bytes) -> set[bytes]:
-        rows = tables.execute(_SELECT_WITHDRAWN_HOLDERS, (text_digest,))
-        return {patients.find_unit_root(number) for (number,) in rows if number}
-
+    tables, withdrawn_texts = patients.tables, WithdrawnTexts(patients)
+    list_holders = withdrawn_texts.list_holders
     for text_digest, patient, row_id in tables.execute(_SELECT_REISSUED_NOTES).fetchall():
         holders = list_holders(text_digest)
         if len(holders) != 2 or (root := patients.find_unit_root(patient)) not in holders:
@@ -120,11 +139,10 @@ def _add_reissued_pairs(patients: Patients) -> None:
         [owner] = holders - {root}
         if not patients.is_undecided((patient, owner)):
             continue
-        query = "SELECT DISTINCT text_digest FROM notes WHERE unit_id = ?"
-        texts = {item for (item,) in tables.execute(query, (patients.find_holder(patient),))}
-        query = "SELECT text_digest FROM withdrawn_texts WHERE patient = ?"
-        numbers = (number for number in withdrawn if patients.find_unit_root(number) == owner)
-        owner_texts = {row[0] for number in numbers for row in tables.execute(query, (number,))}
+        texts, owner_texts = (
+            _list_stored_texts(patients, patient),
+            withdrawn_texts.list_texts(owner),
+        )
         if sum(list_holders(item) == holders for item in texts & owner_texts) > 1:
             patients.add_pair(patient, owner, Cause.TEXTS, row_id)
         # Between two patients with further notes, one text is a rare template.

@@ -1,0 +1,12 @@
+# A removal missed reissued notes whose old copies were deleted
+
+**Found by** an independent test of the importer. A merge gave three notes a new number and new identifiers, and the source retracted the old copies, or a snapshot lacked them.
+`data remove` for the old number left all three in training, with exit status 0 if that number had another note.
+
+**Cause.** A removal compared only the texts that the patient had at that time. An import after a removal compares every text that the patient has ever had.
+
+**Fix.** Both use `WithdrawnTexts`, so they see the same texts.
+
+**Cost.** A removal of a patient reads the digests of all notes once. It also asks about a patient of whom two notes were retracted and entered again for one other patient.
+
+**Test.** `test_removal_finds_reissued_notes_whose_old_copies_are_deleted` in `tests/notes/test_returning_patients.py`.
