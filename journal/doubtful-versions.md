@@ -64,6 +64,17 @@ for which the cost per row weighs most. The machine's load was 20 to 140.
 | Instructions for 20,000 further notes, by cachegrind, at `8f9164e8` | 5.83 billion | 6.09 billion | 1.04 |
 
 CPU time also follows the machine's load: 0.6.0 alone took 105 to 193 s. The two methods that cancel this agree on 4%. The alternating runs do not confirm it, and five of six were worse.
+
+On an otherwise idle machine with 32 vCPUs, four alternating runs imported 2,000,000 notes of `compare_importers`, the three files at once. Seconds:
+
+| First import | 0.6.0 | `bea26478` | Ratio of medians |
+|---|---|---|---|
+| CSV, 1,500 bytes | 196, 202, 183, 209 | 183, 186, 206, 217 | 0.98 |
+| FHIR, 1,500 bytes | 184, 189, 181, 193 | 180, 173, 190, 208 | 0.99 |
+| CSV, 200 bytes | 141, 150, 132, 151 | 133, 151, 146, 160 | 1.02 |
+
+Single pairs range from 0.92 to 1.13. With the instruction count, that puts the cost below a tenth.
+
 A modeled year without versions, at `8f9164e8`, asked twice with either release. An import after a removal,
 which hashes the other spellings of each new number, was not timed.
 

@@ -25,6 +25,9 @@ These are new histories of the final model, with a tenth of the versions in the 
 | Before | 4,000 | 87 | 92 | 0.43 | 3.2% |
 | After | 20,000 | 0 | 0 | 0.49 | 3.0% |
 
+An independent test then found two gaps that the model lacks. A correction that restored an earlier text was taken for a repeated row, so discarded rows without a version are now marked.
+And no sample was stored if the retraction and the kept row arrived in separate runs.
+
 **A wrong guess.** Treating an export as a continuation if it shares *any* note with the previous one fails for a feed with the row before and after each change, since notes are often amended on the next day.
 
 **Cost.** No question for true versions. Two new texts beside a doubtful retraction are refused more often, until an export has only the latest.
@@ -33,7 +36,7 @@ With exports that overlap by less than half, a kept retraction is asked about ag
 **What stays,** each as an expected failure:
 
 - A further undated retraction, if the export has the kept row, most other notes of the previous export or none at all, and no earlier retraction. The file then equals a repeated or overlapping export.
-  Asking anyway would stop every night of a full export that has one such note.
+  Asking anyway would stop every night of a full export that has one such note. Release 0.6.0 stored no sample, so after its answer the first export with both rows counts as a repetition.
 - A correction without a version, in an export that also has a retraction and the note's earlier row with a version, is dropped. The file equals the log of a note whose first row has no version,
   which a directory that began with the current rows sees for the first time. Without a retraction, such a text is skipped too, as is one beside a new row with a future date. No retracted text is used. The last column of the table counts the dropped corrections.
 

@@ -122,6 +122,21 @@ def test_retraction_beside_the_kept_row_asks_again_in_an_export_of_other_notes(d
     assert "second" not in read_all_notes(directory)
 
 
+def test_further_retraction_asks_if_the_kept_row_arrived_after_the_first(directory):
+    store_rows(directory, retraction := build_retraction(""))
+    store_rows(directory, kept := build_row("second", 3), *build_other_rows(10, 20), options=KEEP)
+    assert prepare_rows(directory, kept, retraction, *build_other_rows(20, 30))["error"]
+    assert "second" not in read_all_notes(directory)
+
+
+@pytest.mark.parametrize(("days", "expected"), [((FUTURE, 6, 8), ["first"]), ((4, "", ""), [])])
+def test_keep_sees_a_correction_that_restores_an_earlier_text(directory, days, expected):
+    store_rows(directory, build_row("second", 2))
+    log = [build_row("wrong", days[0]), build_retraction(days[1]), build_row("first", days[2])]
+    answer_question(directory, log, KEEP)
+    assert read_all_notes(directory) == expected
+
+
 @pytest.mark.parametrize("step", [0, 5])
 def test_full_or_overlapping_exports_ask_about_a_kept_retraction_once(directory, step):
     rows = [build_retraction(""), build_row("second", 3)]

@@ -212,6 +212,31 @@ def test_cut_snapshot_is_noticed_after_an_export_of_changes(tmp_path, new_indice
     )
 
 
+def test_cut_snapshot_is_noticed_after_small_exports_with_amendments(tmp_path):
+    store_rows(tmp_path, *(rows := build_rows(range(100))))
+    for index in range(100, 106):
+        rows[index - 100] = (*rows[index - 100][:2], "amended")
+        rows += build_rows([index])
+        store_rows(tmp_path, rows[-1], rows[index - 100])
+    assert (
+        "as if it were cut" in prepare_rows(tmp_path, *rows[:-5], options=["--snapshot"])["error"]
+    )
+
+
+@pytest.mark.parametrize("has_versions", [False, True])
+def test_retention_period_of_a_descending_export_asks_nothing(tmp_path, has_versions):
+    rows = [(*row, "final", row[0] if has_versions else "") for row in build_rows(range(99, 0, -1))]
+    store_rows(tmp_path, *rows)
+    # Only versions show the order before any note has changed.
+    for night, is_amended in enumerate([not has_versions, False, True, True]):
+        if is_amended:
+            rows.insert(
+                0, (*rows.pop(20)[:2], "amended", "final", 100 + night if has_versions else "")
+            )
+        del rows[-5:]
+        assert store_rows(tmp_path, *rows, options=["--snapshot"])["absent_count"] == 5
+
+
 @pytest.mark.parametrize(
     "snapshots",
     [

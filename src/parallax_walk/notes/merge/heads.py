@@ -158,8 +158,8 @@ class HeadMerger:
             self._mark_row("unreadable_rows", row_ids[head])
         if losers:
             self._record_answer(key, changes, losers, heads)
-        has_answer = bool(losers or changes.resolutions)
-        if has_answer and any(h.is_deletion for h in row_ids) and any(h.is_live for h in heads):
+        retractions = (*losers, *(changes.incoming if changes.resolutions else ()))
+        if any(head.is_deletion for head in retractions) and any(head.is_live for head in heads):
             self._repetitions.record_export(key)
         if new_heads := heads.difference(changes.stored):
             # A head with another type of version would conflict with each later change.
@@ -168,7 +168,8 @@ class HeadMerger:
         others = {*changes.stored, *changes.incoming} - heads
         has_future_head = any(map(changes.is_future, heads))
         for head in others:
-            if head.is_live and changes.is_future(head):
+            lacks_version = changes.has_versions and not head.max_version
+            if head.is_live and (lacks_version or changes.is_future(head)):
                 self._add_mark(key, rule.digest_change(head))
             is_repeatable = (head in candidates or has_future_head) and changes.is_repeatable(head)
             if head.is_deletion and not (head.is_undated or is_repeatable):

@@ -36,7 +36,7 @@ class RepetitionTracker:
         return set(counts) if counts and not self._is_continued(key) else versions
 
     def record_export(self, key: bytes) -> None:
-        """Call it if an answer has let the note outlive a retraction of this run."""
+        """Call it if an answer has let the note outlive a retraction in this run."""
         self._tables.execute(f"DELETE FROM marks WHERE {_IS_SAMPLE_MARK}", (key,))
         self._add_marks(key, [self._get_sample_key()])
 

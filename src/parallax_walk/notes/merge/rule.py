@@ -75,7 +75,8 @@ class Changes(NamedTuple):
     # The `text_digest` of a deletion that quotes no text.
     empty_text: bytes = b""
     # Tests for a version that was in the future, or for the `digest_change` of an outdated
-    # deletion, of a note that an answer has erased, or of a discarded note with such a version.
+    # deletion, of a note that an answer has erased, or of a discarded note with such a version
+    # or none.
     has_mark: Callable[[bytes], bool] = frozenset[bytes]().__contains__
     # The stated versions of the run's deletions that may be further ones with an equal row.
     further_versions: Set[bytes] = frozenset()
@@ -237,7 +238,7 @@ def _list_hidden_changes(heads: Set[Head], readable: list[Head], changes: Change
     hidden = {
         head
         for head in readable
-        if not (head.is_live and changes.is_new(head) and _is_known(head, changes.history))
+        if not (head.is_live and changes.is_new(head) and changes.has_mark(digest_change(head)))
         and not _has_successor(head, (h for h in readable if not is_presumed(head, h)), changes)
     }
     if not is_disputed and any(head.is_live for head in hidden):

@@ -88,7 +88,7 @@ def merge_run(
         last_rows = LastRows(tables, source_id)
         if options.is_snapshot and last_rows.is_cut():
             cut_source_ids.add(source_id)
-        last_rows.record_keys(options.is_snapshot)
+        last_rows.record_keys(options.is_snapshot or not had_notes)
     if options.is_snapshot:
         absent_counts[EARLIER_SOURCE_ID] = _retire_earlier_notes(stage, notices)
         absent_counts |= {item: snapshots.delete_absent_notes(tables, item) for item in source_ids}
