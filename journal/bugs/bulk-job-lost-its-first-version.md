@@ -4,7 +4,7 @@
 
 **Cause.** The probe that selects the version is not pinned, so it takes no lease.
 
-**Fix.** A pinned probe follows. After a 404 the job selects again, three times at most.
+**Fix.** A pinned probe follows. If it fails, the job selects again, three times at most. The first fix did that only after a 404, and an independent test of it hid the 404 behind a second site that was down.
 
 **Cost.** One more request of one token for each new job.
 

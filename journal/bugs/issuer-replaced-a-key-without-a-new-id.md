@@ -4,7 +4,7 @@
 
 **Cause.** The node read the keys again only for an unknown `kid`.
 
-**Fix.** It also does so if no known key has signed the token.
+**Fix.** It also does so if no known key has signed the token. If the issuer is then down, the answer is 503. An independent test found that the first fix gave 401.
 
 **Cost.** The refusal of such a token takes up to 2 s, which is the least time between two fetches.
 

@@ -16,6 +16,8 @@
 **Fix.** The first node creates that file exclusively. Another enrolment takes the copy over only if its local files share a run with it, and never if it has been replaced as the owner.
 Otherwise it merges nothing and releases nothing, and `status` and `doctor` name the owner and both remedies.
 
+An independent test of the fix named the shared file like the copy in the state directory, which skipped the check. The node now lists the copies that it has added, instead of recognizing their names.
+
 **Cost.** Two more operations on the share in each charge. A site that loses all its local files and then enrols anew needs one deletion. Charges that an earlier release has merged stay.
 
 **Test.** `tests/training/test_copy_owners.py`.

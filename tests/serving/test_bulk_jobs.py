@@ -328,8 +328,14 @@ def test_ambiguous_file_is_refused(tmp_path, name, data, message):
         read_prompts(tmp_path / name)
 
 
-def test_new_job_selects_again_if_the_site_deletes_its_first_version(start_server, tmp_path):
-    server = start_server()
+@pytest.mark.parametrize("has_stopped_site", [False, True])
+def test_new_job_selects_again_if_the_site_deletes_its_first_version(
+    start_server, tmp_path, monkeypatch, has_stopped_site
+):
+    monkeypatch.setattr(bulk_jobs, "OUTAGE_TIMEOUT_S", 0)
+    server, stopped_server = start_server(), start_server()
+    options = ["--url", stopped_server.url] * has_stopped_site
+    stopped_server.close()
     generate = server.inference.generate
 
     async def generate_and_catch_up(weights, request):
@@ -339,5 +345,5 @@ def test_new_job_selects_again_if_the_site_deletes_its_first_version(start_serve
 
     server.inference.generate = generate_and_catch_up
     (tmp_path / "in.txt").write_text("a\n")
-    assert run_job(server, tmp_path).exit_code == 0
+    assert run_job(server, tmp_path, *options).exit_code == 0
     assert [row["text"] for row in read_rows(tmp_path)] == ["20:a"]

@@ -164,7 +164,9 @@ def test_key_is_replaced_without_a_new_id(start_server, issuer, key_id):
     server = start_server(oidc=OidcConfig(issuer.url, "parallax"))
     old, new = (issuer.create_token(key, key_id) for key in (RSA_KEY, OTHER_RSA_KEY))
     assert get_status(server, old) == 200
-    issuer.keys["first"] = OTHER_RSA_KEY
+    issuer.keys["first"], issuer.status = OTHER_RSA_KEY, 500
+    assert [get_status(server, token) for token in (new, new, old)] == [503, 503, 200]
+    issuer.status = 200
     assert [get_status(server, token) for token in (new, old)] == [200, 401]
 
 

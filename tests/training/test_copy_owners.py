@@ -5,10 +5,11 @@ import time
 
 import pytest
 
+from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import StorageError
-from parallax_walk.training.privacy.budget import open_budget
+from parallax_walk.training.privacy.budget import STATE_COPY_NAME, add_budget_copies, open_budget
 from parallax_walk.training.privacy.history import Mechanism
 
 SETTINGS, STEP = PrivacySettings(), Mechanism("training", 5.0, 1.0)
@@ -40,6 +41,21 @@ def test_another_nodes_copy_is_refused_and_costs_nothing(tmp_path, second_id):
             call(second)
     assert charge_step(first) == 2
     assert charge_step(open_site(tmp_path, "b", second_id, "other copy")) == 1
+
+
+def test_only_the_copies_that_a_node_adds_have_no_owner(tmp_path, monkeypatch):
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
+    budgets = []
+    for site_id in "ab":
+        (directory := tmp_path / site_id).mkdir()
+        copies = (str(tmp_path / STATE_COPY_NAME),)
+        notes = NotesConfig(None, None, str(directory / "budget"), copies)
+        config = NodeConfig(site_id, notes, state_directory=str(directory))
+        budgets.append(open_budget(add_budget_copies(config, b"genesis").notes))
+    assert charge_step(budgets[0]) == 1
+    with pytest.raises(StorageError, match="privacy budget of a@"):
+        charge_step(budgets[1])
+    assert list(tmp_path.rglob("*.enrolments")) == [tmp_path / f"{STATE_COPY_NAME}.enrolments"]
 
 
 def test_restored_file_takes_its_copy_into_a_new_enrolment(tmp_path):

@@ -28,3 +28,6 @@ class NotesConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     privacy_budget_copies: tuple[str, ...] = ()
     # Names this site and consortium in the directory's spending file. The node always sets it.
     enrolment_id: str = ""
+    # Those of `privacy_budget_copies` that the node has added. None is not written to node.toml,
+    # which release 0.6.0 must still read.
+    local_budget_copies: tuple[str, ...] | None = None

@@ -7,7 +7,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
@@ -209,16 +209,15 @@ class BulkJob:
         response_format = parameters.pop("response_format", None)
         # A whole answer to the probe could violate the schema although no row's does.
         pinned_parameters = self._parameters | {"max_tokens": 1}
-        for remaining_count in reversed(range(MAX_SELECTION_COUNT)):
-            answer = self._send_prompt(window, -1, probe, step, parameters)
-            try:
-                # Only a pinned read makes the site keep the version.
-                if step is None or response_format is not None:
-                    self._send_prompt(window, -1, probe, answer.step, pinned_parameters)
-                break
-            except SiteError as error:
-                if error.status != 404 or step is not None or not remaining_count:
-                    raise
+        answer = self._send_prompt(window, -1, probe, step, parameters)
+        # Only a pinned read makes the site keep the version. A site that is down hides a 404.
+        for _ in range(MAX_SELECTION_COUNT - 1 if step is None else 0):
+            with suppress(SiteError, ReadRefusedError):
+                self._request_answer(probe, answer.step, pinned_parameters)
+                return answer
+            answer = self._send_prompt(window, -1, probe, None, parameters)
+        if step is None or response_format is not None:
+            self._send_prompt(window, -1, probe, answer.step, pinned_parameters)
         return answer
 
     def _read_stored_rows(self) -> None:

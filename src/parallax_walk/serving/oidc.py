@@ -140,7 +140,7 @@ class TokenVerifier:
             try:
                 claims = self._decode_token(token, algorithm, await self._get_keys(key_id))
             except _WRONG_KEY_ERRORS:
-                if self._attempt_time >= received_at:
+                if self._success_time >= received_at:
                     raise
                 # An issuer can replace a key without a new id.
                 keys = await self._get_keys(key_id, needs_refresh=True)
@@ -187,8 +187,8 @@ class TokenVerifier:
     async def _get_keys(self, key_id: str | None, needs_refresh: bool = False) -> list[SigningKey]:
         now = time.monotonic()
         age_s = now - self._success_time
-        is_usable = bool(self._find_keys(key_id)) and age_s <= MAX_KEY_AGE_S
-        if needs_refresh or age_s > REFRESH_INTERVAL_S or not is_usable:
+        is_usable = not needs_refresh and bool(self._find_keys(key_id)) and age_s <= MAX_KEY_AGE_S
+        if age_s > REFRESH_INTERVAL_S or not is_usable:
             if self._fetch is None or self._fetch.done():
                 self._fetch = asyncio.create_task(self._fetch_keys())
             # Only an issuer that was down a moment ago delays no token with a known key.
@@ -196,7 +196,8 @@ class TokenVerifier:
             if not (is_usable and is_down):
                 await asyncio.shield(self._fetch)
         keys = self._find_keys(key_id)
-        if time.monotonic() - self._success_time > MAX_KEY_AGE_S or (not keys and self._has_failed):
+        may_lack_key = self._has_failed and (needs_refresh or not keys)
+        if time.monotonic() - self._success_time > MAX_KEY_AGE_S or may_lack_key:
             message = "this site cannot read the keys of api.oidc.issuer; its log has the cause"
             raise ApiError(503, "node_unavailable", message)
         return keys

@@ -426,15 +426,16 @@ def add_budget_copies(config: NodeConfig, genesis_hash: bytes) -> NodeConfig:
         get_runtime_directory() / f"budget.{key}",
     )
     # A node has created both directories by now. A command that runs beside it may lack them.
-    copies = (*config.notes.privacy_budget_copies, *(str(p) for p in paths if p.parent.is_dir()))
+    local_copies = tuple(str(path) for path in paths if path.parent.is_dir())
+    copies = (*config.notes.privacy_budget_copies, *local_copies)
     enrolment_id = f"{config.site_id}@{genesis_hash[:8].hex()}"
-    notes = replace(config.notes, privacy_budget_copies=copies, enrolment_id=enrolment_id)
+    notes = replace(
+        config.notes,
+        privacy_budget_copies=copies,
+        enrolment_id=enrolment_id,
+        local_budget_copies=local_copies,
+    )
     return replace(config, notes=notes)
-
-
-def _is_local_copy(path: Path) -> bool:
-    """Return whether `add_budget_copies` has added `path`."""
-    return path.name == STATE_COPY_NAME or path.parent == get_runtime_directory()
 
 
 def open_budget(config: NotesConfig) -> PrivacyBudget:
@@ -443,9 +444,6 @@ def open_budget(config: NotesConfig) -> PrivacyBudget:
     shared = SharedSpending(path, config.directory, config.enrolment_id)
     cohorts = CohortReader(Path(config.directory)) if config.directory else None
     is_synthetic = config.synthetic is not None and cohorts is None
-    owners = {
-        item: config.enrolment_id
-        for item in copy_paths
-        if config.enrolment_id and not _is_local_copy(item)
-    }
+    names = sorted({*config.privacy_budget_copies} - {*(config.local_budget_copies or ())})
+    owners = dict.fromkeys(map(Path, names), config.enrolment_id) if config.enrolment_id else None
     return PrivacyBudget(path, copy_paths, shared, cohorts, is_synthetic, owners)
