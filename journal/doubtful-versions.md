@@ -75,7 +75,8 @@ On an otherwise idle machine with 32 vCPUs, four alternating runs imported 2,000
 
 Single pairs range from 0.92 to 1.13. With the instruction count, that puts the cost below a tenth.
 
-A modeled year without versions, at `8f9164e8`, asked twice with either release. An import after a removal,
+A modeled year without versions, at `8f9164e8`, asked twice with either release. At `0e38fd2b`, both asked 2 and 3 times for two seeds, and 3 times for
+each year of nightly snapshots that start with 500 notes, ordered by identifier, by patient or newest first. An import after a removal,
 which hashes the other spellings of each new number, was not timed.
 
 ## The preconditions that stay
@@ -100,5 +101,8 @@ which hashes the other spellings of each new number, was not timed.
 Of the earlier open cases in `bugs/`, `two-servers-share-a-patient-id` is the first row and `two-number-changes-in-one-run` the sixth.
 Those of stores from 0.4.0 were not tried again: their entries show byte-identical directories for two different histories, or a fact
 that the release did not record.
+
+At `0e38fd2b`, 0.6.0 and this code took turns on one directory, in both orders: removals, a link, `--confirm-restore`, a kept note, snapshots, a restored backup and a successor directory.
+Both read exactly the expected notes after every step. Release 0.6.0 copies the entries whose kind it does not know.
 
 A rollback of the whole file system restores every time and inode, so only the neighbors can show a lost removal: see `removals-after-a-rollback.md`.
