@@ -65,7 +65,34 @@ One run of `205781c5`, on 13 cores of a shared machine, and none of release 0.6.
 So the overload ended with its cause, but with all nodes starved the walk nearly stood: 120 nodes need more than one core without any update, and their links timed out.
 **The checker reported a violation of P5.** One site had its last turn 20 s after the shortage, and none in the following 375 updates, against a bound of 239. [Links that had seemed slow](bugs/cpu-shortage-left-slow-links.md) probably kept it off the route.
 
+## The log's repairs
+
+The rate still fell much further than the CPU time. These runs have 60 simulated sites in four regions at depth 24, with 10 reads a second. An acceptor needs 0.5 cores for the full rate of 18 to 20 saves a second.
+All sites get 0.1 cores for 120 s, and the figure is that of the last 90 s. Each row adds to the one before it, with one seed unless it has two figures.
+
+| Engine | Saves a second at 0.1 cores, or 20% | At 0.2 cores, or 40% |
+|---|---|---|
+| `ce50c40d` | 1.0, 1.4 | 6.1, 5.4 |
+| Retries back off, a checkpoint is awaited while the turn is far, a queue is no suspension, and yields back off | 1.5 | not run |
+| The limits of a log's lag, of a late record and of a download follow the time that a quorum takes to commit | 2.8 | 6.1 |
+| The repairs from [the run of 2,000 sites](full-size-runs.md#why-checkpoints-were-late) | 2.7, 2.1 | 6.1, 6.4 |
+
+So a fifth of the CPU time gives 12 to 14% of the rate, where it gave 5 to 8%. Reads, statuses and witness rounds take about 0.03 cores whatever the rate, which allows about 15%.
+
+**The feedback was in the log.** A record that waited at a busy relay arrived after its commit. The acceptor then fetched complete weights, for which another replayed 200 diffs. The slowest
+acceptors reported a lag and got no more diffs, so that they needed complete weights again 15 s later. With fewer than five keepers, the receivers fetched weights too.
+Such requests from the log fell from 12 to 25 in 30 s to about one. [The bug's file](bugs/late-log-fetched-complete-weights.md) has the changes.
+
+**Wrong guesses.**
+
+- Repeats and flapping flags were a third of an acceptor's frames, so I began with them. Without the other changes, that left the rate as it was. They stay because they are cheap, and free the CPU.
+- Starting a read's backoff from the time of the previous read removed a fifth of its requests. It delays the reads of a busy site by a round trip, and was not kept.
+- Half of an idle site's modeled cost was the benchmark's own error: it had scaled the weights, but not the rate at which versions are read back. The earlier tables include that.
+
 ## What stands in the way
+
+**At a tenth of the CPU time the walk still nearly stands,** with 0.2 saves a second before and after these changes. The reads alone then take most of the busiest acceptor's time, which also relays them.
+The real run with 1% was of this kind: on one core, the scheduler gives an acceptor the same share as each of the 119 other nodes, or 3% of its need.
 
 With all sites starved, the rate falls further than the CPU time. At 0.1 cores an acceptor still spent 0.045 on frames at 2 updates a second, where its share of the full rate's cost
 is 0.012. Reads, witness rounds, statuses, advertisements and relaying do not fall with the rate. Its jobs took 20 ms an update instead of 9, probably since sums and cohorts get smaller.
