@@ -77,11 +77,14 @@ All sites get 0.1 cores for 120 s, and the figure is that of the last 90 s. Each
 | The limits of a log's lag, of a late record and of a download follow the time that a quorum takes to commit | 2.8 | 6.1 |
 | The repairs from [the run of 2,000 sites](full-size-runs.md#why-checkpoints-were-late) | 2.7, 2.1 | 6.1, 6.4 |
 
+A third seed gave 1.2 at `ce50c40d` and 2.3 at `b5633374`. With 120 sites at depth 40 and 0.12 cores, the same two commits gave 2.9 and 3.9, of a full rate of 31 and 34.
+The rate is back 10 to 20 s after the shortage. Its first 15 s are slower than before with 60 sites, at 13 to 18 saves a second against 19 to 21, which I did not examine.
+
 So a fifth of the CPU time gives 12 to 14% of the rate, where it gave 5 to 8%. Reads, statuses and witness rounds take about 0.03 cores whatever the rate, which allows about 15%.
 
 **The feedback was in the log.** A record that waited at a busy relay arrived after its commit. The acceptor then fetched complete weights, for which another replayed 200 diffs. The slowest
 acceptors reported a lag and got no more diffs, so that they needed complete weights again 15 s later. With fewer than five keepers, the receivers fetched weights too.
-Such requests from the log fell from 12 to 25 in 30 s to about one. [The bug's file](bugs/late-log-fetched-complete-weights.md) has the changes.
+Such requests from the log fell from 12 to 25 in 30 s to about one, after the first 30 s. [The bug's file](bugs/late-log-fetched-complete-weights.md) has the changes.
 
 **Wrong guesses.**
 
@@ -91,8 +94,10 @@ Such requests from the log fell from 12 to 25 in 30 s to about one. [The bug's f
 
 ## What stands in the way
 
-**At a tenth of the CPU time the walk still nearly stands,** with 0.2 saves a second before and after these changes. The reads alone then take most of the busiest acceptor's time, which also relays them.
+**At a tenth of the CPU time the walk still nearly stands,** with 0.1 to 0.2 saves a second before and after these changes. The reads alone then take most of the busiest acceptor's time, which also relays them.
 The real run with 1% was of this kind: on one core, the scheduler gives an acceptor the same share as each of the 119 other nodes, or 3% of its need.
+These changes do not help there. 48 real nodes that used 1.7 cores were confined to one, and kept 21% of their rate before them and 25% with them (one run each, at only 2 saves a second).
+About half of their CPU time is that of idle nodes, by [an earlier measurement](token-serial-path.md#what-did-not-work), and does not fall with the rate.
 
 With all sites starved, the rate falls further than the CPU time. At 0.1 cores an acceptor still spent 0.045 on frames at 2 updates a second, where its share of the full rate's cost
 is 0.012. Reads, witness rounds, statuses, advertisements and relaying do not fall with the rate. Its jobs took 20 ms an update instead of 9, probably since sums and cohorts get smaller.

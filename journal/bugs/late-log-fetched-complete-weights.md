@@ -18,4 +18,4 @@ A log that advances does not restart. A site waits for its checkpoint while its 
 **Cost.** While no link changes, a record that is really lost restarts the log after 1 s instead of 0.2 s. If four or more acceptors are equally short of CPU time and the other sites are not,
 they are replaced up to ten times later, or by the regular rotation. Paths no longer avoid an acceptor for its queue.
 
-**Tests.** `tests/engine/test_overloaded_log.py`, and seed 16 of `test_equal_load_replaces_no_acceptor`. There, the log of a former coordinator stayed 2.5 s behind while a commit took about a second.
+**Tests.** `tests/engine/test_overloaded_log.py`, and seed 16 of `test_equal_load_replaces_no_acceptor`. There, the log of a former coordinator stayed 2.5 s behind while a commit took about a second. None of the first 60 seeds now replaces an acceptor, where two did.

@@ -7,4 +7,4 @@
 - **A second path** appeared once a report of repeated suspensions lasted 5 s. The coordinator's queue delayed its ticks, and it was replaced for those. Such suspensions now also make it yield, and count against it only if one comes over 5 s later.
 - **Test.** `test_equal_load_replaces_no_acceptor` in `tests/simulator/test_cpu_shortage.py` has five seeds, and 60 passed in one run by hand, or 24 of 24 after the second change. `test_coordinator_that_also_lags_without_its_role_is_replaced` is in `tests/engine/test_diff_log.py`.
 - **Cost.** A coordinator that is really slow loses its role 3.5 s earlier, and its seat 1.5 s later. One that is really suspended again and again keeps its seat at least 5 s longer, and up to 15 s. Each yield costs two advertisements.
-- **Still open.** In a later run by hand, seeds 16 and 52 of the first 60 replaced an acceptor. Seed 16 also does so at `d8e0f607`, and is the expected failure `test_equal_load_replaces_no_acceptor_in_a_rare_schedule`. We have not looked for the cause.
+- **A third path.** In a later run by hand, seeds 16 and 52 of the first 60 replaced an acceptor. [That is fixed too](late-log-fetched-complete-weights.md).

@@ -26,14 +26,9 @@ def is_acceptor_replaced_under_equal_load(seed):
     return simulation.loop.run_until(lambda: set(simulation.list_acceptors()) != acceptors, 30)
 
 
-@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("seed", [*range(5), 16])
 def test_equal_load_replaces_no_acceptor(seed):
     assert not is_acceptor_replaced_under_equal_load(seed)
-
-
-@expect_failure("an equal shortage of CPU time still replaces an acceptor in rare schedules")
-def test_equal_load_replaces_no_acceptor_in_a_rare_schedule():
-    check_known_bug(not is_acceptor_replaced_under_equal_load(seed=16))
 
 
 def share_core(simulation):
