@@ -81,6 +81,8 @@ One further run of `b8a3ebff`, of 310 s on 24 machines, had `benchmarks.handoff.
 
 Sites reported a lag 16 times. Most had [joined the log 7 to 10 s before](bugs/joining-log-was-taken-for-slow.md), as a learner or after an earlier report. Four of the seven changes of acceptors replaced such a site.
 The dip at 280 s was one machine that stalled until its links timed out. Garbage collections took up to 0.45 s at an acceptor, three times over 0.25 s, and explain none of the bursts.
+One run of `b5633374` with those repairs, of 246 s and with 21 cores of steal, had 535 timeouts and 4 reports of a lag. No acceptor without a log held a request for 2 s. **Its rate was no higher,** at 34 updates a second.
+Two thirds of the remaining timeouts came after the checkpoint's notice, so its chunks were queued on their way. Where they waited was not traced. The others came from a busy acceptor that was summing.
 The simulator was of no use at this size: 10 s of 2,000 sites took it 12 minutes and 16 GB.
 
 ## 84 MB at depth 16
