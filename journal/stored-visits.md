@@ -8,6 +8,7 @@ An [earlier review](bugs/pauses-and-settings-dropped-charged-visits.md) left tha
 ## What makes it safe
 
 - **The budget.** A result is stored only after a witnessed reservation covers it. Sending it again, from any backup, is no new release.
+  It may not have left the site yet, so it is dropped if a declaration or a restore has since put the total at the limit or above. An independent test found that the first version lacked this check.
 - **At most one commit.** The token's data position decides, as for a result in memory. A resumed visit passes the same checks of its ancestor, settings and age.
 - **Erasures.** A stopped node holds no lock, so no command waits for its result. The file therefore has a digest of the notes' state at the visit's start, and any difference drops the result.
   The digest has the database's write time, the size of its log, and the time of the newest removal. Every data command changes it, so the drop shows the other members nothing about a note.

@@ -13,11 +13,11 @@
 | Store the owner in the history | Release 0.6.0 drops the field, and two first starts could both find no owner |
 | **List the owners in a file beside the copy, and stop in doubt** | Chosen |
 
-**Fix.** The first node creates that file exclusively. Another enrolment takes the copy over only if its local files share a run with it, and never if it has been replaced as the owner.
+**Fix.** The first node creates that file exclusively. Another enrolment takes the copy over only if its local files share a run with it, and an earlier owner only if they also have all of its charges.
 Otherwise it merges nothing and releases nothing, and `status` and `doctor` name the owner and both remedies.
 
 An independent test of the fix named the shared file like the copy in the state directory, which skipped the check. The node now lists the copies that it has added, instead of recognizing their names.
 
-**Cost.** Two more operations on the share in each charge. A site that loses all its local files and then enrols anew needs one deletion. Charges that an earlier release has merged stay.
+**Cost.** Two more operations on the share in each charge. A site that loses all its local files and then enrols anew needs one deletion, and so does a new enrolment whose copy is corrupt or missing: that looks like another site's first start. Charges that an earlier release has merged stay.
 
 **Test.** `tests/training/test_copy_owners.py`.

@@ -43,7 +43,7 @@ class Site:
         self.config = NotesConfig(directory=str(directory / "notes"))
         self.stored = StoredVisit(manifest.genesis, 2, TrainingSettings(), 7, 30, 1, 0.5)
         self.genesis_hash, self.objection = b"genesis", None
-        self.monitor = None
+        self.monitor, self.spent_share = None, 0.999
 
     def store_visit(self):
         async def store_and_stop():
@@ -74,6 +74,7 @@ class Site:
         self.monitor, scheduler = RemovalMonitor(self.config, lambda: True), Scheduler()
         client = Mock(start=AsyncMock(), close=AsyncMock(), error=None)
         backup = Mock(get_refusal=lambda: None, request_exchange=lambda callback: callback())
+        backup.get_status = lambda: Mock(spent_share=self.spent_share)
         backup.call_when_chargeable = lambda position, callback: callback()
         consent = Mock(get_privacy_objection=lambda manifest: self.objection)
         visit_file = VisitFile(self.directory, self.genesis_hash, scheduler)
@@ -135,11 +136,13 @@ def test_only_a_removal_that_the_disk_lacks_drops_it_when_a_neighbor_reports_it(
     assert site.resume_visit() is None
 
 
-@pytest.mark.parametrize("cause", ["objection", "consortium", "torn file", "flipped bit"])
+@pytest.mark.parametrize("cause", ["objection", "budget", "consortium", "torn file", "flipped bit"])
 def test_result_needs_consent_and_an_intact_file_of_its_consortium(site, cause):
     data = (path := site.directory / FILE_NAME).read_bytes()
     if cause == "objection":
         site.objection = "node.toml has a lower max_epsilon"
+    elif cause == "budget":
+        site.spent_share = 1.0
     elif cause == "consortium":
         site.genesis_hash = b"other"
     else:

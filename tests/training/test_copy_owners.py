@@ -67,6 +67,11 @@ def test_restored_file_takes_its_copy_into_a_new_enrolment(tmp_path):
         charge_step(first)
 
 
+def test_budget_file_returns_to_an_earlier_enrolment(tmp_path):
+    budgets = [open_site(tmp_path, "a", enrolment_id) for enrolment_id in ("a@1", "a@2", "a@1")]
+    assert list(map(charge_step, budgets)) == [1, 2, 3]
+
+
 def test_lost_file_is_rebuilt_by_its_owner_or_after_the_stated_remedy(tmp_path):
     for expected_count in (1, 2):
         assert charge_step(open_site(tmp_path, "a", "a@1")) == expected_count

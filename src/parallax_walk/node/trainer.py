@@ -280,7 +280,8 @@ class WorkerTrainer:
 
         def finish_decoding(result: TrainedUpdate | ParallaxError | None) -> None:
             if visit_count == self._visit_count:
-                update = None if isinstance(result, ParallaxError) or self.get_error() else result
+                is_refused = self.get_error() or self._is_budget_exhausted()
+                update = None if isinstance(result, ParallaxError) or is_refused else result
                 monitor.record_result(update is not None)
                 callback(update)
 
@@ -288,6 +289,11 @@ class WorkerTrainer:
             content.stored.data_position,
             partial(self._scheduler.start_daemon_job, decode_result, finish_decoding),
         )
+
+    def _is_budget_exhausted(self) -> bool:
+        """A declaration or a restore can have added costs that a result's charge did not count."""
+        status = self._backup.get_status()
+        return status is not None and (status.spent_share or 0.0) >= 1
 
     async def _load_stored_visit(self) -> None:
         is_loaded = asyncio.Event()

@@ -20,6 +20,7 @@ def check_copy_owner(
     """Raise StorageError if another budget uses `copy_path`. With `may_write`, claim it otherwise.
 
     A new enrolment takes the copy over if `own`, the history in its local files, shares a run.
+    An earlier one takes it back only if `own` also has all of its charges.
     """
     path = copy_path.with_name(copy_path.name + OWNERS_SUFFIX)
     if may_write:
@@ -31,7 +32,11 @@ def check_copy_owner(
         owners = []
     if owners[-1:] == [enrolment_id]:
         return
-    if owners and (enrolment_id in owners or _list_runs(own).isdisjoint(_list_runs(copy))):
+    is_same_budget = not _list_runs(own).isdisjoint(_list_runs(copy))
+    # Two sites that an earlier release has merged share runs too.
+    if enrolment_id in owners:
+        is_same_budget &= own.run_id >= copy.run_id and copy.charges.items() <= own.charges.items()
+    if owners and not is_same_budget:
         raise StorageError(
             f"{copy_path} is the copy of the privacy budget of {owners[-1]}; give each node its "
             f"own path in notes.privacy_budget_copies. If {enrolment_id} succeeds that enrolment, "
