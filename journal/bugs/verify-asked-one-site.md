@@ -4,7 +4,7 @@
 
 **Cause.** It had its own check, which read one site's list. The [rule of the other clients](../client-withdrawals.md) had passed it by.
 
-**Fix.** It asks all its sites, and reads the user's stored withdrawals.
+**Fix.** It asks all its sites, and reads the user's stored withdrawals. It names each site that sent no list. That is no failure, because several URLs have always meant that one answer suffices.
 
 **Cost.** It waits up to 10 s for a site that hangs.
 

@@ -130,7 +130,9 @@ def test_file_of_release_0_6_0_keeps_its_step(tmp_path):
     assert StepStore(tmp_path, "b").read_withdrawals() == {}
 
 
-def test_verify_fails_if_any_site_reports_or_has_reported_the_withdrawal(sites, tmp_path):
+def test_verify_fails_if_any_site_reports_or_has_reported_the_withdrawal(
+    sites, start_server, tmp_path
+):
     informed, cut_off = sites
     (tmp_path / "ca.crt").write_bytes(encode_certificate(CA_CERTIFICATE))
     command = (
@@ -139,7 +141,9 @@ def test_verify_fails_if_any_site_reports_or_has_reported_the_withdrawal(sites, 
         "--ca",
         tmp_path / "ca.crt",
     )
-    assert run_command([cut_off], *command).exit_code == 0
+    (stopped := start_server()).close()
+    result = run_command([cut_off, stopped], *command)
+    assert result.exit_code == 0 and f"warning: {stopped.url} is down" in result.stderr
     for servers in ([cut_off, informed], [cut_off]):
         with pytest.raises(ParallaxError, match="has withdrawn the weights"):
             run_command(servers, *command)

@@ -52,5 +52,10 @@ def _check_not_withdrawn(client: "Client", card: "ModelCard", directory: Path) -
 
     if client.get_genesis_hash() != card.genesis_hash:
         raise ConfigurationError(f"the node at --url is not of the consortium {card.consortium}")
-    if client.fetch_withdrawals() & {card.step, *read_weights_hashes(directory)}:
+
+    def print_warning(url: str) -> None:
+        message = f"warning: {url} is down or refuses the key, and may know of a withdrawal"
+        options.print_text(message, err=True)
+
+    if client.fetch_withdrawals(print_warning) & {card.step, *read_weights_hashes(directory)}:
         raise ConfigurationError(f"the authority has withdrawn the weights of step {card.step}")

@@ -236,10 +236,17 @@ class Client:
         """Without `genesis_hash`, a site must answer once."""
         return StepStore(self._state_directory, genesis_hash or self.get_genesis_hash())
 
-    def fetch_withdrawals(self) -> set[int | str]:
-        """Return the withdrawn steps and hashes that any site reports now, or has reported."""
+    def fetch_withdrawals(
+        self, report_missing: Callable[[str], None] = lambda url: None
+    ) -> set[int | str]:
+        """Return the withdrawn steps and hashes that any site reports now, or has reported.
+
+        `report_missing` gets the URL of each site that has sent no list.
+        """
         fetch = partial(self._request_versions, genesis_hash=self.get_genesis_hash())
         lists = SitePoller(self._transport, fetch, WITHDRAWAL_FETCH_TIMEOUT_S).fetch_results()
+        for url in sorted({*self._transport.urls} - lists.keys()):
+            report_missing(url)
         withdrawals: set[int | str] = set()
         for versions in lists.values():
             withdrawals.update(versions.withdrawn_steps, versions.withdrawn_hashes)
