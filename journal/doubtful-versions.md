@@ -87,14 +87,14 @@ which hashes the other spellings of each new number, was not timed.
 | A second JSON system with a subset of the fields | An identifier with another text and patient, also in a retraction; a snapshot's share | An omitted field is a null of the first system |
 | One identifier in two sources | Always | |
 | One record number for two patients in two sources | The FHIR Patient above | Two sources usually share their patients |
-| A changed number without a link | Shared identifiers, another format, two texts, or one of a removed patient | With only new notes it equals a new patient: the importer reads no name or date of birth, so the same rows would need two results, and calling every new number old would end all new budgets. One text of several that precedes a removal equals a template |
+| A changed number without a link | Shared identifiers, another format, two texts, or one of a removed patient | With only new notes it equals a new patient: the importer reads no name or date of birth, so the same rows would need two results, and calling every new number old would end all new budgets. One text that precedes a removal equals a template, unless both numbers have no other |
 | An old export under a former number that the directory never saw, beside the current one | | With some of the texts, it equals a new patient with templates |
 | Unordered changes out of order | A replaced text or a dropped link that returns, a new text after a deletion | An unseen older row equals a later one. So does an equal version with another patient, which many merges write |
 | A further retraction with the row of an earlier one | One more such row, or an export of other notes | See `bugs/keep-relied-on-a-presumed-order.md` |
 | A text without a version that is not the oldest, or a future one that is not the latest | Whenever a retraction is in doubt, or the stored row is absent. A stored future date always | The same entry. A new future date is a sign, but only refusing the whole night could act on it, and no retraction depends on it |
 | A wrong date in the past | See the table above | In one export, it equals a history with a recreation |
 | Only some lines of a note | The unchanged first row alone, a gap, ten halved notes | A changed first line equals a note that was rewritten in one row |
-| A file that is cut between rows | A snapshot's share, and the loss of an earlier export's last rows | See `bugs/snapshot-cut-between-rows.md`. Without `--snapshot`, the file equals a night with fewer changes |
+| A file that is cut between rows | A snapshot's share | It equals an export after the last notes were deleted: `bugs/snapshot-cut-between-rows.md` has two failed attempts. Without `--snapshot`, the file equals a night with fewer changes |
 | A cut last cell, in a source without final line breaks | If it shortens a stored note | A new note has nothing to compare with |
 | Deletions in an ignored column or another file, and unquoted fields with `--trailing-separators` | | The operator has declared that they have no meaning |
 

@@ -4,12 +4,13 @@
 
 **Cause.** A removal needed two shared texts before it asked, although an import asks for one such text if the removal came first.
 
-**Fix.** If the removed number has one text, and exactly one other number has it too, that number is withheld, and the command asks for `--moved-notes`.
+**Fix.** If the removed number and exactly one other have one text and nothing else, the other number is withheld, and the command asks for `--moved-notes`.
 
-**Cost.** The same question for a patient whose only note is a template that exactly one other patient has.
+**Cost.** The same question for two patients whose only notes are one template that nobody else has.
 
-**A wrong guess.** The first fix asked only if the other number had nothing else, because the store otherwise equals one with a template, and
-`test_identical_text_of_two_patients_is_independent` expected no question there. But equal stores are a reason to ask, and an import asks about the same store
-if the removal came first. That test now gives the answer, and expects the same notes.
+**What stays.** The first attempt also asked if the other number has further notes. That withheld a patient with "No show" and "Cough" when one with only "No show" was removed,
+which `test_identical_text_of_two_patients_is_independent` forbids. The two stores are equal, so that case is an expected failure.
+A second attempt asked anyway, since an import asks about that store if the removal came first. An independent test showed that every nightly full export is then refused until
+the removal is answered, for a mere template, so it was reverted too.
 
-**Tests.** `test_removal_finds_an_only_note_that_was_reissued_before_it` and the next one.
+**Test.** `test_removal_finds_an_only_note_that_was_reissued_before_it`.

@@ -188,78 +188,12 @@ def test_patient_id_with_identifiers_of_another_system_asks(tmp_path, options):
     assert prepare_patient("c", [*options, "--unique-ids"]) is None
 
 
-def build_rows(indices):
-    return [(index, index, f"note {index}") for index in indices]
-
-
-@pytest.mark.parametrize(("row_count", "lost_count"), [(30, 1), (200, 7), (200, 19)])
-def test_snapshot_that_is_cut_between_two_rows_erases_nothing(tmp_path, row_count, lost_count):
-    store_rows(tmp_path, *(rows := build_rows(range(row_count))))
-    report = prepare_rows(tmp_path, *rows[:-lost_count], options=["--snapshot"])
-    assert len(read_all_notes(tmp_path)) == len(rows) and "as if it were cut" in report["error"]
-    options = ["--snapshot", f"--allow-erasing={lost_count}"]
-    assert store_rows(tmp_path, *rows[:-lost_count], options=options)["absent_count"] == lost_count
-    store_rows(tmp_path, *rows[:-lost_count], options=["--snapshot"])
-
-
-@pytest.mark.parametrize("new_indices", [range(400, 412), range(101, 125, 2)])
-def test_cut_snapshot_is_noticed_after_an_export_of_changes(tmp_path, new_indices):
-    store_rows(tmp_path, *build_rows(indices := range(0, 400, 2)))
-    store_rows(tmp_path, *build_rows(new_indices))
-    rows = build_rows(sorted({*indices, *new_indices}))
-    assert (
-        "as if it were cut" in prepare_rows(tmp_path, *rows[:-10], options=["--snapshot"])["error"]
-    )
-
-
-def test_cut_snapshot_is_noticed_after_small_exports_with_amendments(tmp_path):
-    store_rows(tmp_path, *(rows := build_rows(range(100))))
-    for index in range(100, 106):
-        rows[index - 100] = (*rows[index - 100][:2], "amended")
-        rows += build_rows([index])
-        store_rows(tmp_path, rows[-1], rows[index - 100])
-    assert (
-        "as if it were cut" in prepare_rows(tmp_path, *rows[:-5], options=["--snapshot"])["error"]
-    )
-
-
-@pytest.mark.parametrize("has_versions", [False, True])
-def test_retention_period_of_a_descending_export_asks_nothing(tmp_path, has_versions):
-    rows = [(*row, "final", row[0] if has_versions else "") for row in build_rows(range(99, 0, -1))]
+@pytest.mark.xfail(strict=True, reason="the file equals an export after a deletion")
+def test_snapshot_that_is_cut_between_two_rows_erases_nothing(tmp_path):
+    rows = [(index, index, f"note {index}") for index in range(30)]
     store_rows(tmp_path, *rows)
-    # Only versions show the order before any note has changed.
-    for night, is_amended in enumerate([not has_versions, False, True, True]):
-        if is_amended:
-            rows.insert(
-                0, (*rows.pop(20)[:2], "amended", "final", 100 + night if has_versions else "")
-            )
-        del rows[-5:]
-        assert store_rows(tmp_path, *rows, options=["--snapshot"])["absent_count"] == 5
-
-
-@pytest.mark.parametrize(
-    "snapshots",
-    [
-        pytest.param([range(100), [*range(99), 100]], id="the newest note is deleted"),
-        pytest.param([range(100), [*range(98), 99]], id="a note near the end is deleted"),
-        pytest.param([range(100), [*range(50, 99), *range(50)]], id="another order"),
-        pytest.param([range(100), range(9, 109), range(18, 109)], id="retention period"),
-        pytest.param(
-            [range(99, 0, -1), range(109, 9, -1), range(109, 18, -1)], id="newest note first"
-        ),
-    ],
-)
-def test_deletions_of_a_complete_snapshot_ask_nothing(tmp_path, snapshots):
-    for indices in snapshots:
-        store_rows(tmp_path, *build_rows(indices), options=["--snapshot"])
-        assert len(read_all_notes(tmp_path)) == len(indices)
-
-
-@pytest.mark.xfail(strict=True, reason="the file equals an export with a retention period")
-def test_cut_snapshot_that_starts_with_its_newest_note_erases_nothing(tmp_path):
-    store_rows(tmp_path, *build_rows(range(30, 0, -1)))
-    prepare_rows(tmp_path, *build_rows(range(31, 1, -1)), options=["--snapshot"])
-    assert "note 1" in read_all_notes(tmp_path)
+    prepare_rows(tmp_path, *rows[:-1], options=["--snapshot"])
+    assert len(read_all_notes(tmp_path)) == len(rows)
 
 
 @pytest.mark.parametrize(

@@ -117,8 +117,10 @@ def add_requested_pairs(patients: Patients, numbers: list[bytes]) -> None:
             if len(others := withdrawn_texts.list_holders(text_digest) - {root}) == 1:
                 shared[others.pop()].add(text_digest)
         for other, shared_texts in shared.items():
-            # One text is a template, unless it is all that the removed patient has.
-            is_evidence = len(shared_texts) > 1 or shared_texts in (texts, stored_texts)
+            # One text is a template, unless it is all that both numbers have.
+            is_evidence = len(shared_texts) > 1 or (
+                shared_texts == (stored_texts or texts) == _list_stored_texts(patients, other)
+            )
             if is_evidence and other not in withdrawn:
                 patients.add_pair(root, other, Cause.TEXTS)
 

@@ -1,7 +1,6 @@
 """Refuses a run that erases or shortens an unusual share of the notes, or doubles them."""
 
 from collections.abc import Set
-from typing import NamedTuple
 
 from parallax_walk.notes.changes import ImportRefusedError
 from parallax_walk.notes.merge.options import MergeCounts
@@ -26,20 +25,16 @@ WHERE source_id = :source_id AND id_digest IS NOT NULL AND EXISTS (
         AND NOT EXISTS (SELECT 1 FROM staged AS other WHERE other.key = heads.key))"""
 
 
-class Losses(NamedTuple):
-    # What a snapshot has erased, by source.
-    absent_counts: dict[int, int]
-    # The sources whose snapshot may have lost its last rows.
-    cut_source_ids: Set[int]
-    # The amendments that may have lost the end of their text.
-    cut_row_ids: list[int]
-
-
 def check_erased_share(
-    stage: Stage, source_ids: Set[int], counts: MergeCounts, losses: Losses, max_erased_count: int
+    stage: Stage,
+    source_ids: Set[int],
+    counts: MergeCounts,
+    absent_counts: dict[int, int],
+    cut_row_ids: list[int],
+    max_erased_count: int,
 ) -> None:
-    """Call it after the changes."""
-    tables, (absent_counts, cut_source_ids, cut_row_ids) = stage.tables, losses
+    """Call it after the changes. `absent_counts` has what a snapshot has erased, by source."""
+    tables = stage.tables
     erased_count = counts.retracted_count + counts.absent_count + counts.removed_count
     lost_count = erased_count + counts.shortened_count
     if lost_count <= max_erased_count:
@@ -58,8 +53,6 @@ def check_erased_share(
         for source_id, count in absent_counts.items()
     ):
         cause = f"that is more than {MAX_USUAL_SHARE:.0%} of a source's notes"
-    elif any(map(absent_counts.get, cut_source_ids)):
-        cause = "the snapshot stops before the last rows of an earlier export, as if it were cut"
     elif cut_row_ids:
         locations = "; ".join(map(stage.format_location, cut_row_ids[:MAX_LISTED_PROBLEM_COUNT]))
         cause = f"{len(cut_row_ids):,} text(s) may be cut or lack lines, in {locations}"

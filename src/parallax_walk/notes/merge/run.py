@@ -7,13 +7,11 @@ from parallax_walk.notes.merge import exclusion, snapshots
 from parallax_walk.notes.merge.disputes import release_notes
 from parallax_walk.notes.merge.evidence import add_staged_pairs
 from parallax_walk.notes.merge.guards import (
-    Losses,
     check_changed_keys,
     check_erased_share,
     check_key_column,
 )
 from parallax_walk.notes.merge.heads import ConflictList, HeadMerger
-from parallax_walk.notes.merge.last_rows import LastRows
 from parallax_walk.notes.merge.notes import NoteUpdater
 from parallax_walk.notes.merge.options import Conflicts, DeletedNotes, MergeCounts, MergeOptions
 from parallax_walk.notes.merge.questions import apply_policies, check_placeholders, settle_questions
@@ -83,12 +81,7 @@ def merge_run(
     updater.apply_current_rows()
     conflicts.raise_first()
     release_notes(tables, options.deleted_notes == DeletedNotes.KEEP)
-    absent_counts, cut_source_ids = {}, set()
-    for source_id in source_ids:
-        last_rows = LastRows(tables, source_id)
-        if options.is_snapshot and last_rows.is_cut():
-            cut_source_ids.add(source_id)
-        last_rows.record_keys(options.is_snapshot or not had_notes)
+    absent_counts = {}
     if options.is_snapshot:
         absent_counts[EARLIER_SOURCE_ID] = _retire_earlier_notes(stage, notices)
         absent_counts |= {item: snapshots.delete_absent_notes(tables, item) for item in source_ids}
@@ -112,8 +105,9 @@ def merge_run(
     ) - (counts.added_count + counts.amended_count + counts.outdated_count + counts.withdrawn_count)
     counts.removed_count = patients.withdrawals.removed_count - listed_count
     check_inherited_sources(tables, sources if counts.added_count else [])
-    losses = Losses(absent_counts, cut_source_ids, updater.cut_row_ids)
-    check_erased_share(stage, source_ids, counts, losses, options.max_erased_count)
+    check_erased_share(
+        stage, source_ids, counts, absent_counts, updater.cut_row_ids, options.max_erased_count
+    )
     counts.removed_count += listed_count
     counts.merged_patient_count = patients.merged_count
     return counts

@@ -16,11 +16,6 @@ def has_absent_notes(tables: NoteTables, source_id: int) -> bool:
     return tables.execute(_SELECT_ABSENT_KEYS.format(source_id)).fetchone() is not None
 
 
-def is_absent(tables: NoteTables, source_id: int, key: bytes) -> bool:
-    query = f"{_SELECT_ABSENT_KEYS.format(source_id)} AND key = ?"
-    return tables.execute(query, (key,)).fetchone() is not None
-
-
 def delete_absent_notes(tables: NoteTables, source_id: int) -> int:
     """Return the number of deleted notes. A note that another source has too stays."""
     deleted_count = tables.deleted_count

@@ -58,7 +58,7 @@ MERGE_SCHEMA = (
 # Release 0.6.0 has the same format version, and ignores these tables.
 OPTIONAL_SCHEMA = (
     # A note's outdated retractions, and its versions that were in the future when imported.
-    # The state of `RepetitionTracker` and of `LastRows`.
+    # The state of `RepetitionTracker`.
     # For the key of a link, the links that it has dropped without a version.
     # For the id of a FHIR Patient, the systems of its identifiers.
     """CREATE TABLE IF NOT EXISTS marks (
