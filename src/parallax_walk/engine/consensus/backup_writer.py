@@ -102,7 +102,7 @@ class BackupWriter:
             self._repeat_receipts()
         now = self._context.get_time()
         for record, deadline in list(self._deadlines.items()):
-            if self._log.is_logged(record) and record.weights_hash not in self._unchecked_hashes:
+            if self._has_backup(record) and record.weights_hash not in self._unchecked_hashes:
                 del self._deadlines[record]
                 self._send_receipt(record, is_requested=record in self._requested_diffs)
                 self._unconfirmed.append(record)
@@ -285,15 +285,21 @@ class BackupWriter:
         if self._context.get_time() - sent_at > RECEIPT_LIFETIME_S:
             records.clear()
         if records and site != self._coordinator.find_coordinator():
-            for record in filter(self._log.is_logged, records):
+            for record in filter(self._has_backup, records):
                 self._send_receipt(record)
+
+    def _has_backup(self, record: Record) -> bool:
+        """An update that changes nothing needs no file."""
+        return self._log.is_logged(record) or self._log.keeps_weights(record)
 
     def _send_receipt(self, record: Record, is_requested: bool = False) -> None:
         if record.weights_hash in self._unchecked_hashes:
             return
-        base_hash = self._weights.get_file_bases()[record.weights_hash]
+        base_hash = self._weights.get_file_bases().get(record.weights_hash, record.weights_hash)
+        if base_hash and self._log.keeps_weights(record):
+            base_hash = record.weights_hash
         requester = self._requester if is_requested else None
-        diff_hash = get_diff_hash(record) if base_hash else None
+        diff_hash = self._log.get_logged_diff_hash(record) if base_hash else None
         self._report_file(record.step, record.weights_hash, base_hash, diff_hash, requester)
         self._last_receipt = self._coordinator.find_coordinator(), self._context.get_time()
 
@@ -305,7 +311,8 @@ class BackupWriter:
         diff_hash: bytes | None = None,
         requester: int | None = None,
     ) -> None:
-        self._checker.add_receipt(step, weights_hash, diff_hash)
+        if base_hash != weights_hash:
+            self._checker.add_receipt(step, weights_hash, diff_hash)
         message = BackupStored(step, weights_hash, base_hash, boot_id=self._context.holder.boot_id)
         for site in dict.fromkeys((self._coordinator.find_coordinator(), requester)):
             if site is not None:

@@ -140,6 +140,16 @@ class DiffLog:
     def lacks_diff(self, record: Record) -> bool:
         return not (self.is_logged(record) or self._pool.get_diff(get_diff_hash(record) or b""))
 
+    def keeps_weights(self, record: Record) -> bool:
+        """Return whether `record` is known to have the weights of its parent."""
+        parent = self._records.get(record.parent_hash)
+        return parent is not None and parent.weights_hash == record.weights_hash
+
+    def get_logged_diff_hash(self, record: Record) -> bytes | None:
+        """The file of the weights of `record` may be the diff of another record that has them."""
+        link = self._links.get(record.weights_hash)
+        return link[1] if link else get_diff_hash(record)
+
     def require_diff(self, record: Record) -> bool:
         """Work toward storing the diff of a received `record`, or return False if that fails."""
         if self.is_logged(record):
@@ -290,6 +300,9 @@ class DiffLog:
             check.refuse_record(record, "the update does not lead to the hash in its record")
             return True
         check.check_norm(record, summary.norm)
+        if weights_hash == parent.weights_hash and self.is_following:
+            # Its file would displace the diff that leads to these weights.
+            return False
         self._links[weights_hash] = parent.weights_hash, diff_hash
         is_in_range = summary.delta_bound <= MAX_DELTA and self._magnitude_bound <= MAX_MAGNITUDE
         is_linked = name == weights_hash and is_in_range

@@ -507,9 +507,12 @@ class WeightFiles:
             self._writing_diffs = {}
             if result is None:
                 self._write_error = None
+                has_bases = True
                 for weights_hash, diff in diffs.items():
+                    # Afterwards, a diff that changes nothing would count as its own base.
+                    has_bases &= diff.base_hash in self
                     self._add_appended_diff(weights_hash, diff)
-                if self._unusable or not all(diff.base_hash in self for diff in diffs.values()):
+                if self._unusable or not has_bases:
                     self._update_unusable()
                 self._extend_verified()
             else:
