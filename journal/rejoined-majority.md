@@ -33,7 +33,8 @@ The rule applies above 16 members. In smaller consortia every member keeps the l
 
 ## Cost
 
-One set of sites in each reply of a replacement. Release 0.6.0 drops it, which only leaves the earlier rule. While members are absent, the status asks for them first, and names `recover` only if they are gone for good.
+Two sets of sites in each reply of a replacement. Release 0.6.0 drops them, so one member of that release leaves only the earlier rule. The first version counted such a member's promise,
+and a review found that it does not end that member's rounds. While members are absent, the status asks for them first, and names `recover` only if they are gone for good.
 
 ## On real nodes
 

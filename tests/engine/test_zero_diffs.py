@@ -1,4 +1,4 @@
-"""An update that rounds to zero has the weights of its parent, so its file would be its own base."""
+"""An update that rounds to zero has the weights of its parent, and must not be its own base."""
 
 from dataclasses import replace
 

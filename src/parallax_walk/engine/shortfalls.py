@@ -139,7 +139,8 @@ class _Census:
             elif count > len(self._absent) and self._may_have_rejoined_quorum():
                 count, event = len(self._absent), describe_lost_sites(self._context, self._lost)
                 reason = f"{event}, and every site must answer to replace the acceptors"
-                advice = "; run `parallax recover` only if they are gone for good" * bool(count)
+            if self._restored:
+                advice = "; run `parallax recover` only if they are gone for good"
         member_count = len(self._context.topology.get_view().members)
         answer_count = member_count - len(self._absent)
         count = max(count, quorums.get_replacement_quorum_size(member_count) - answer_count)

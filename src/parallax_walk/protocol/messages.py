@@ -212,6 +212,8 @@ class ReplacementReply(Message, frozen=True, tag=66):
     restored_sites: frozenset[int] = frozenset()
     # Those of `sites` whose processes have rejoined. Release 0.6.0 neither reports nor relays them.
     rejoined_sites: frozenset[int] = frozenset()
+    # Those of all whose promises end their open rounds, unlike those of release 0.6.0.
+    round_ending_sites: frozenset[int] = frozenset()
 
 
 # These travel on a tree of all members, in which the replies merge.

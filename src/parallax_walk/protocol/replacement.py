@@ -60,7 +60,7 @@ def request_replacement(
 ) -> None:
     """The last phase finds the members that lost their promise, and rejoined, during the second."""
     previous, ballot, promisers = ready.state.replacement, INITIAL_BALLOT, None
-    lost_promisers = frozenset[int]()
+    round_ending_sites = frozenset[int]()
     if phase is not ReplacementPhase.PRE_VOTE:
         is_next = previous is not None and previous.request.phase == phase - 1
         if not (previous and is_next and has_enough_answers(ready.state, environment)):
@@ -70,10 +70,10 @@ def request_replacement(
             ballot = create_ballot(ready, seen_ballots)
         else:
             ballot, promisers = previous.request.ballot, previous.reply.sites
-            lost_promisers = previous.reply.lost_sites
+            round_ending_sites = previous.reply.round_ending_sites
     hashes = tuple(chain.tail.weights_hash for chain in list_parents(ready.state, environment))
     request = ReplacementRequest(call_id, phase, ballot, ready.state.committed, hashes)
-    call = Replacement(request, ReplacementReply(call_id), promisers, lost_promisers)
+    call = Replacement(request, ReplacementReply(call_id), promisers, round_ending_sites)
     ready.update_state(replacement=call)
     ready.immediate_outputs.append(CallMembers(request))
 
@@ -128,6 +128,7 @@ def _create_reply(
         {item: (site,) for item in hashes if item in available},
         lost_sites if state.identity.is_restored else frozenset(),
         frozenset([site] if state.has_rejoined else ()) - lost_sites,
+        frozenset([site]),
     )
 
 
@@ -158,6 +159,7 @@ def merge_replies(first: ReplacementReply, second: ReplacementReply) -> Replacem
         holders,
         first.restored_sites | second.restored_sites,
         first.rejoined_sites | second.rejoined_sites,
+        first.round_ending_sites | second.round_ending_sites,
     )
 
 
@@ -214,14 +216,14 @@ def _has_evidence(state: ReplicaState, environment: Environment, parent: Record)
     otherwise complete with earlier replies of the lost disks, and a later one of a disk image.
     """
     assert state.replacement is not None
-    _, reply, promisers, lost_promisers = state.replacement
+    _, reply, promisers, round_ending_sites = state.replacement
     memberships = list_memberships(parent, environment.member_list)
     if has_replacement_quorum(memberships, reply.sites):
         return True
     members = list_members(environment.member_list).union(*memberships)
-    promised_sites = reply.sites | reply.lost_sites
+    promised_sites = reply.round_ending_sites
     if promisers is not None:
-        promised_sites &= promisers | lost_promisers
+        promised_sites &= round_ending_sites
     return members <= promised_sites and is_rejoined_quorum(
         state.anchor, memberships, reply.sites & reply.rejoined_sites
     )

@@ -90,8 +90,8 @@ class Replacement(NamedTuple):
     reply: ReplacementReply
     # In the last phase, the members whose promises had arrived before it. No others count.
     promisers: frozenset[int] | None = None
-    # In the last phase, the same for the members that have lost state.
-    lost_promisers: frozenset[int] = frozenset()
+    # In the last phase, the members whose promises had ended their rounds before it.
+    round_ending_sites: frozenset[int] = frozenset()
 
 
 class Survey(NamedTuple):

@@ -181,6 +181,7 @@ class Replacer:
         possibly_rejoined = possible_sites - (reply.sites - reply.rejoined_sites)
         is_final = not has_replacement_quorum(memberships, possible_sites) and not (
             all(item <= members for item in memberships)
+            and reply.sites | reply.lost_sites <= reply.round_ending_sites
             and replacement.is_rejoined_quorum(anchor, memberships, possibly_rejoined)
         )
         is_quorum = len(restored_sites) >= get_quorum_size(len(anchor.child_acceptors))
