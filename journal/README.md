@@ -22,6 +22,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Backups of diffs outside the log](diff-backups.md)
 - [A save rests on fresh evidence](backup-evidence.md)
 - [A snapshot for each round](round-snapshots.md)
+- [Replacing the acceptors with a rejoined majority](rejoined-majority.md)
 - [Keepers that reply late](late-keepers.md)
 - [Keeping an ended generation from going on unnoticed](ended-generations.md)
 - [Why acceptors change without a fault, and what a change costs](acceptor-changes.md)
@@ -85,6 +86,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Privacy reservations](privacy-reservations.md)
 - [A lost budget file](budget-copies.md)
 - [The budget follows the notes](budget-follows-notes.md)
+- [Keeping a charged visit across a restart](stored-visits.md)
 - [A failure that repeats stops costing budget](repeated-failures.md)
 - [A private step whose time does not depend on its sample](fixed-shapes.md)
 - [The size of a private step](private-steps.md)
@@ -164,6 +166,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Memory and CPU of a node](node-footprint.md)
 - [Testing on separate machines](separate-machines.md)
 - [Runs at full size after release 0.6.0](full-size-runs.md)
+- [Faults at full size, after the speed work](faults-at-full-size.md)
 - [Checking the witness rule](checking-the-witness-rule.md)
 - [Witness rounds on 600 real nodes](witness-rounds-at-scale.md)
 - [The data plane on 600 real nodes](data-plane-at-scale.md)
