@@ -15,6 +15,7 @@ from parallax_walk.adapter.identity import compute_values_hash
 from parallax_walk.config.governance import VersionOrder
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.serving import follower as follower_module
+from parallax_walk.serving import vllm as vllm_module
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.follower import open_follower
 from parallax_walk.serving.vllm import VllmServer
@@ -22,6 +23,13 @@ from tests.serving.fakes import API_KEYS, FakeBackend, create_weights, wait_unti
 
 
 class VllmHandler(BaseHTTPRequestHandler):
+    def parse_request(self):
+        is_valid = super().parse_request()
+        if self.path == self.server.hung_path:
+            self.server.hung_count += 1
+            self.server.is_released.wait(20)
+        return is_valid
+
     def do_GET(self):
         names = ["base", "other-adapter", *self.server.adapters]
         self.send_body(200, json.dumps({"data": [{"id": name} for name in names]}))
@@ -51,9 +59,11 @@ class VllmHandler(BaseHTTPRequestHandler):
 
 
 @pytest.fixture
-def vllm():
+def vllm(monkeypatch):
+    monkeypatch.setattr(vllm_module, "RESPONSE_TIMEOUT_S", 60)
     with ThreadingHTTPServer(("127.0.0.1", 0), VllmHandler) as server:
         server.adapters, server.refuses_loads, server.stuck_names = {}, False, set()
+        server.hung_path, server.hung_count, server.is_released = None, 0, threading.Event()
         server.url = f"http://127.0.0.1:{server.server_port}/v1"
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         yield server

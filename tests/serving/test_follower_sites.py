@@ -4,7 +4,7 @@ import os
 import socket
 import subprocess
 import sys
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -13,10 +13,11 @@ from typer.testing import CliRunner
 from parallax_walk.cli.app import app
 from parallax_walk.errors import ParallaxError, StorageError
 from parallax_walk.serving import follower as follower_module
+from parallax_walk.serving import vllm as vllm_module
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.follower import open_follower
 from parallax_walk.serving.vllm import VllmServer
-from tests.serving.fakes import MODEL, FakeBackend, withdraw_version
+from tests.serving.fakes import MODEL, FakeBackend, wait_until, withdraw_version
 from tests.serving.test_earlier_runs import TwoRunBackend
 from tests.serving.test_follower import get_latest_step, list_steps, publish_versions, vllm
 
@@ -139,6 +140,33 @@ def test_failed_unload_blocks_no_other_removal(start_server, tmp_path, vllm):
         vllm.stuck_names = set()
         poll_sites(follower)
     assert list(vllm.adapters) == ["parallax@40", "parallax@50"]
+
+
+@pytest.mark.parametrize("route", ["models", "load_lora_adapter"])
+def test_hung_vllm_holds_up_no_withdrawal(start_server, tmp_path, vllm, monkeypatch, route):
+    server, engine = start_server(), VllmServer(vllm.url, "vllm-key", tmp_path)
+
+    def poll_and_list_adapters():
+        with suppress(ParallaxError):
+            poll_sites(follower)
+        return list(vllm.adapters)
+
+    with open_follower(Client(server.url), tmp_path, 3, vllm=engine) as follower:
+        poll_sites(follower)
+        monkeypatch.setattr(vllm_module, "RESPONSE_TIMEOUT_S", 0.2)
+        vllm.hung_path = f"/v1/{route}"
+        publish_versions(server.backend, 20)
+        with pytest.raises(ParallaxError, match="vLLM has not answered"):
+            poll_sites(follower)
+        wait_until(lambda: poll_and_list_adapters() and vllm.hung_count)
+        withdraw_version(server.backend, 10)
+        poll_and_list_adapters()
+        assert list_steps(tmp_path) == [20]
+        if route != "models":
+            wait_until(lambda: not poll_and_list_adapters())
+        assert vllm.hung_count == 1
+        vllm.is_released.set()
+        wait_until(lambda: poll_and_list_adapters() == ["parallax@20"])
 
 
 def test_withdrawn_version_is_removed_before_the_next_download(start_server, tmp_path):

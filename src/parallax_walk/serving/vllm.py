@@ -1,6 +1,8 @@
 """Loads and unloads exported adapters in a running vLLM server."""
 
 import re
+from concurrent.futures import Future, wait
+from functools import partial
 from pathlib import PurePath
 
 import msgspec
@@ -13,6 +15,10 @@ from parallax_walk.serving.wire import (
     format_adapter_name,
     format_model_name,
 )
+from parallax_walk.threads import THREAD_LIMIT_MESSAGE, start_call
+
+# The longest wait for a request. It then continues in the background, until DEFAULT_TIMEOUT_S.
+RESPONSE_TIMEOUT_S = 5.0
 
 
 class _Model(msgspec.Struct):
@@ -32,6 +38,8 @@ class VllmServer:
     def __init__(self, url: str, api_key: str | None, directory: PurePath) -> None:
         self._transport = Transport([url], api_key, None, DEFAULT_TIMEOUT_S, retry_timeout_s=0)
         self._directory = directory
+        # The body and the response of each route's request that no call has returned yet.
+        self._pending_requests: dict[str, tuple[bytes | None, Future[bytes]]] = {}
 
     def list_steps(self) -> set[int]:
         try:
@@ -49,7 +57,23 @@ class VllmServer:
         self._send_request("unload_lora_adapter", lora_name=format_model_name(step))
 
     def _send_request(self, route: str, **fields: str) -> bytes:
+        """Raise SiteError while `route` has a slow request. A repeated call gets its response."""
         body = msgspec.json.encode(fields) if fields else None
+        pending_body, future = self._pending_requests.get(route, (None, None))
+        if future is None or (future.done() and pending_body != body):
+            try:
+                future = start_call(partial(self._fetch_response, route, body))
+            except RuntimeError:
+                raise SiteError(f"the follower's process {THREAD_LIMIT_MESSAGE}") from None
+            self._pending_requests[route] = body, future
+            pending_body = body
+            wait([future], RESPONSE_TIMEOUT_S)
+        if pending_body != body or not future.done():
+            raise SiteError(f"vLLM has not answered /v1/{route} within {RESPONSE_TIMEOUT_S:g} s")
+        del self._pending_requests[route]
+        return future.result()
+
+    def _fetch_response(self, route: str, body: bytes | None) -> bytes:
         headers = {"Content-Type": "application/json"}
         try:
             return self._transport.call_with_failover(
