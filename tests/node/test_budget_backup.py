@@ -306,6 +306,7 @@ def test_missing_database_is_recorded_as_a_restore(tmp_path, monkeypatch, is_enr
     monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "runtime"))
     monkeypatch.setattr(asyncio_host, "verify_manifest", lambda *_: Mock(genesis=Mock(hash=b"a")))
     config = Mock(site_id="a", ca_file=__file__, state_directory=tmp_path / "state")
+    config.certificate_file = tmp_path / "site.crt"
     config.notes = Mock(privacy_budget_file=tmp_path / "budget", privacy_budget_copies=())
     if is_enrolment_state_kept:
         ensure_store_id(config.state_directory)
@@ -439,6 +440,7 @@ def test_new_declaration_in_a_disk_image_is_rejected(
     monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "runtime"))
     monkeypatch.setattr(asyncio_host, "verify_manifest", lambda *_: Mock(genesis=Mock(hash=b"a")))
     config = Mock(site_id="a", ca_file=__file__, state_directory=tmp_path / "state")
+    config.certificate_file = tmp_path / "site.crt"
     config.notes = Mock(privacy_budget_file=tmp_path / "budget", privacy_budget_copies=())
     asyncio_host.open_store(config, b"").close()
     budget, settings = PrivacyBudget(tmp_path / "budget"), PrivacySettings()

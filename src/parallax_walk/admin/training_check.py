@@ -17,6 +17,7 @@ from parallax_walk.storage.companion_files import get_companion_path
 from parallax_walk.storage.layout import has_legacy_state
 from parallax_walk.storage.ledger_reader import is_legacy_directory, read_value
 from parallax_walk.storage.state_directory import DATABASE_NAME
+from parallax_walk.storage.state_owner import check_state_owner
 from parallax_walk.training.contribution import (
     BudgetStatus,
     Contribution,
@@ -33,6 +34,7 @@ FILE_TIMEOUT_S = 10.0
 
 
 def open_site_budget(config: NodeConfig, manifest: Manifest) -> PrivacyBudget:
+    check_state_owner(Path(config.state_directory), config.site_id)
     return open_budget(add_budget_copies(config, manifest.genesis.hash).notes)
 
 
