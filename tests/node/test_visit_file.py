@@ -22,6 +22,7 @@ from parallax_walk.training.stored_visit import StoredVisit
 from parallax_walk.training.update import TrainedUpdate
 from tests.admin.consortia import run_command
 from tests.node.test_removal_monitor import start_import
+from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.simulator.scripted import ScriptedSimulation
 
 ROWS = [(f"p{index}", f"n{index}", f"cough {index}", "final") for index in range(3)]
@@ -117,6 +118,12 @@ def test_erasure_waits_for_a_resumed_result(site):
 def test_any_import_during_the_stop_drops_the_result_whatever_it_changes(site, row):
     assert start_import(site.directory, row).wait(120) == 0
     assert site.resume_visit() is None
+
+
+@expect_failure("a drop that depended on the notes would show the members which imports erase any")
+def test_import_that_erases_nothing_costs_no_charged_visit(site):
+    assert start_import(site.directory, ROWS[2]).wait(120) == 0
+    check_known_bug(site.resume_visit() is not None)
 
 
 @pytest.mark.parametrize("patient", ["p0", "unknown"])

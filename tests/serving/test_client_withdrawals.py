@@ -6,6 +6,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
+import urllib3
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
@@ -19,6 +20,7 @@ from parallax_walk.serving import client as client_module
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.step_store import StepStore
 from tests.serving.fakes import CA_CERTIFICATE, FakeBackend, withdraw_version
+from tests.simulator.known_violations import check_known_bug, expect_failure
 
 REASON = "Wrong doses"
 
@@ -158,3 +160,25 @@ def test_withdrawn_import_of_the_base_model_leaves_the_base_model(start_server, 
     client = Client(start_server(backend).url)
     assert order.weights_hash.hex() in client.fetch_withdrawals()
     assert client.export_version(tmp_path, 0).is_dir() and client.complete("a", step=0).step == 0
+
+
+@expect_failure("a list without the step is also what a cut-off site sends")
+def test_client_accepts_a_mistyped_step_again_after_its_replacement(start_server):
+    server = start_server(backend := FakeBackend([10, 20, 30]))
+    weights = backend.weights
+    withdraw_version(backend, 10)
+
+    def list_steps(withdrawn_step):
+        order = VersionOrder(withdrawn_step, weights[10].weights_hash, REASON)
+        serial = backend.manifest.serial + 1
+        backend.manifest = replace(backend.manifest, serial=serial, withdrawn_versions=(order,))
+        return {item.step for item in Client(server.url).list_versions()}
+
+    # A site reports the mistyped step only while it does not store that version.
+    backend.weights = {30: weights[30]}
+    assert list_steps(withdrawn_step=20) == {30}
+    backend.weights = {step: weights[step] for step in (20, 30)}
+    steps = list_steps(withdrawn_step=10)
+    listing = urllib3.request("GET", f"{server.url}/v1/versions").json()
+    assert listing["withdrawn_steps"] == [10] and 20 in [item["step"] for item in listing["data"]]
+    check_known_bug(steps == {20, 30}, steps)
