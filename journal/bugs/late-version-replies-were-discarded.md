@@ -8,6 +8,8 @@
 
 **Fix.** The first reply that begins is used, also after its request has timed out. While no link changes, a source that owes a reply gets no second request for 120 s. Other sources are asked as before.
 
-**Cost.** A reply that a full queue has dropped is requested again from the same source after up to 120 s.
+A review of that fix found that a source kept only the last request of a site to which it had no route yet. The other would now have waited for 120 s, so it keeps both.
+
+**Cost.** A reply that a full queue or an unnoticed reconnection has dropped is requested again from the same source after up to 120 s.
 
 **Test.** `tests/engine/test_queued_versions.py`. Without the fix, 162 replies delivered no version to any of six sites.

@@ -5,8 +5,10 @@ from itertools import combinations
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.messages import WeightsChunk
+from parallax_walk.engine.messages import WeightsChunk, WeightsMissing, WeightsRequest
+from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite
+from tests.engine.test_diff_log import Traffic
 from tests.simulator.scripted import ScriptedSimulation
 
 SOURCE, LEAVES = 8, range(9, 15)
@@ -54,3 +56,18 @@ def test_wiped_sites_get_all_versions_through_a_long_queue(has_link_changes):
             (simulation.start_sites if index % 2 else simulation.stop_sites)([0])
         simulation.loop.run_for(REPLY_S)
     assert [list_versions(site) for site in LEAVES] == [versions] * len(LEAVES), len(replies)
+
+
+def test_all_requests_that_overtake_their_sites_advertisement_are_answered():
+    simulation = ScriptedSimulation(8)
+    simulation.stop_sites([1])
+    simulation.loop.run_for(1)
+    host, traffic = simulation.hosts[0], Traffic(simulation)
+    weights_hash = simulation.manifest.genesis.weights_hash
+    for request_id in (1, 2):
+        request = WeightsRequest(request_id, [weights_hash], [], PUBLICATION_PRIORITY)
+        host.engine.context.network._dispatch(1, request)
+    simulation.start_site(1)
+    simulation.loop.run_for(5)
+    replies = traffic.list_messages(WeightsChunk | WeightsMissing, site=0)
+    assert {1, 2} <= {reply.request_id for reply in replies}

@@ -1,6 +1,7 @@
 """Answering other sites' requests for weights."""
 
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import product
@@ -68,8 +69,10 @@ class WeightServer:
         # The estimated end time of each upload of a version.
         self._version_end_times: list[float] = []
         self._waiting: list[tuple[int, WeightsRequest, float]] = []
-        # The newest request of each site to which no route is known yet, and its timeout.
-        self._unrouted: dict[int, tuple[WeightsRequest, float]] = {}
+        # The newest requests of sites to which no route is known yet, each with its timeout.
+        self._unrouted: deque[tuple[int, WeightsRequest, float]] = deque(
+            maxlen=MAX_WAITING_REQUEST_COUNT
+        )
         # The one request of COPY_PRIORITY for which this site is loading or encoding weights.
         self._copy_request: WeightsRequest | None = None
         self._copy_started_at = self._copy_refused_until = -math.inf
@@ -82,19 +85,21 @@ class WeightServer:
         return bool(self._waiting or self._unrouted)
 
     def poll(self) -> None:
-        for origin, (request, expires_at) in list(self._unrouted.items()):
+        for _ in range(len(self._unrouted)):
+            origin, request, expires_at = item = self._unrouted.popleft()
             if self._context.get_time() > expires_at:
-                del self._unrouted[origin]
-            elif origin in self._context.topology.get_view().reachable:
-                del self._unrouted[origin]
+                continue
+            if origin in self._context.topology.get_view().reachable:
                 self._receive_request(origin, request)
+            else:
+                self._unrouted.append(item)
         if self._waiting:
             self._waiting = [item for item in self._waiting if not self._try_answer(*item)]
 
     def _receive_request(self, origin: int, request: WeightsRequest) -> None:
         context, is_version = self._context, request.priority >= PUBLICATION_PRIORITY
         if origin not in context.topology.get_view().reachable:
-            self._unrouted[origin] = request, context.get_time() + ROUTE_TIMEOUT_S
+            self._unrouted.append((origin, request, context.get_time() + ROUTE_TIMEOUT_S))
         elif len(self._waiting) >= MAX_WAITING_REQUEST_COUNT or (
             is_version and not self._admit_version_upload(origin)
         ):
