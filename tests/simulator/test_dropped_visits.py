@@ -3,8 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.timeouts import VISIT_MARGIN_S
 from parallax_walk.engine.visits.outcome import OVERDUE_MESSAGE
 from parallax_walk.errors import WorkerError
+from parallax_walk.node.budget_backup import BudgetBackup
+from parallax_walk.testbed.simulator.disk import WRITEBACK_DELAY_S
+from parallax_walk.testbed.simulator.faults import DRAIN_TIMEOUT_S, FaultInjector
+from parallax_walk.testbed.simulator.schedule import SimulatedFault
 from parallax_walk.walk.state import decode_walk_state
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -101,15 +107,29 @@ def get_spent_cost(simulation, site):
     return simulation.hosts[site].budget.get_spent_cost("training", settings)
 
 
-@pytest.mark.parametrize("is_reboot", [False, True])
-def test_charged_result_outlives_a_restart(is_reboot):
+def reboot_sites(simulation, sites):
+    """An orderly shutdown writes back the page cache."""
+    simulation.stop_sites(sites)
+    for site in sites:
+        simulation.machines[site].reboot()
+
+
+@pytest.mark.parametrize(
+    ("stop_sites", "pause_s"),
+    [
+        (ScriptedSimulation.stop_sites, 5),
+        (reboot_sites, 5),
+        (ScriptedSimulation.cut_power, 5 + WRITEBACK_DELAY_S),
+    ],
+)
+def test_charged_result_outlives_a_restart(stop_sites, pause_s):
     simulation, events = create_simulation()
     resume_walk = simulation.authority.pause_walk()
-    simulation.loop.run_for(5)
+    simulation.loop.run_for(pause_s)
     site, *_ = list_sites_with_visits(simulation)
     _, result = simulation.machines[site].disk.stored_visit
     for _ in range(2):
-        (simulation.cut_power if is_reboot else simulation.stop_sites)([site])
+        stop_sites(simulation, [site])
         simulation.start_site(site)
         simulation.loop.run_for(5)
         assert site in list_sites_with_visits(simulation)
@@ -174,12 +194,43 @@ def test_stop_waits_for_a_charged_visit_and_forfeits_nothing():
     assert disk.stored_visit is not None
     simulation.loop.run_for(1)
     spent_cost = get_spent_cost(simulation, 0)
-    simulation.cut_power([0])
+    reboot_sites(simulation, [0])
     events.clear()
     simulation.start_site(0)
     assert simulation.loop.run_until(lambda: list_site_events(events, 0), 30)
     assert list_site_events(events, 0) == ["early_visit_resumed"]
     assert get_spent_cost(simulation, 0) == spent_cost
+
+
+def test_simulated_stop_waits_for_a_result_as_long_as_a_node(monkeypatch):
+    walk = WalkSettings(visit_deadline_s=2.0)
+    simulation = ScriptedSimulation(3, lookahead_depth=2, walk=walk)
+    monkeypatch.setattr(BudgetBackup, "awaits_early_result", True)
+    FaultInjector(simulation).fire_fault(SimulatedFault(0.0, "terminate", "holder", 1.0), 0)
+    host = simulation.hosts[0]
+    simulation.loop.run_for(walk.visit_deadline_s + VISIT_MARGIN_S)
+    assert host.is_alive
+    assert simulation.loop.run_until(lambda: not host.is_alive, DRAIN_TIMEOUT_S + 1)
+
+
+def test_power_loss_keeps_tears_or_reverts_a_recent_result():
+    simulation, _ = create_simulation()
+    outcomes = set()
+    while len(outcomes) < 3:
+        assert simulation.loop.now < 300, outcomes
+        simulation.wait_for_saves(2 * SITE_COUNT)
+        disks = [machine.disk for machine in simulation.machines]
+        contents = [disk.stored_visit for disk in disks]
+        simulation.cut_power(simulation.sites)
+        for disk, content in zip(disks, contents, strict=True):
+            if disk.stored_visit is not content:
+                outcomes.add("reverted" if disk.stored_visit else "torn")
+            elif content:
+                outcomes.add("kept")
+        simulation.start_sites(simulation.sites)
+    simulation.wait_for_saves(2 * SITE_COUNT)
+    losses = [record.visit.loss for record in simulation.checker.chosen if record.visit]
+    assert len(set(losses)) == len(losses)
 
 
 def test_partition_does_not_lengthen_the_resend_timeout_of_a_diff():

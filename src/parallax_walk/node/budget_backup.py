@@ -10,7 +10,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.engine import events
+from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError, StorageError, WorkerError
 from parallax_walk.migrations.spending import may_be_unlisted, may_have_unrecorded_period
@@ -140,6 +140,11 @@ class BudgetBackup:
         if self._is_closed or not (self.is_visit_running and context.has_early_visit):
             return False
         return not self._reservations.is_result_waiting or context.can_witness(self._replica.anchor)
+
+    @property
+    def early_result_timeout_s(self) -> float:
+        """The longest time for which `awaits_early_result` delays a stop."""
+        return self.manifest.walk.visit_deadline_s + timeouts.VISIT_MARGIN_S
 
     def get_status(self) -> BudgetStatus | None:
         """Return the status as of the last exchange, or None without privacy or an exchange."""

@@ -203,9 +203,8 @@ def _close_host(host: AsyncioHost) -> None:
 async def _drain_site(site: SiteEngine, links: LinkLayer, backup: BudgetBackup) -> None:
     site.drain()
     if backup.awaits_early_result:
-        visit_timeout_s = site.context.manifest.walk.visit_deadline_s + timeouts.VISIT_MARGIN_S
         with suppress(TimeoutError):
-            await wait_until(lambda: not backup.awaits_early_result, visit_timeout_s)
+            await wait_until(lambda: not backup.awaits_early_result, backup.early_result_timeout_s)
         site.request_poll()
     await asyncio.sleep(ANNOUNCEMENT_DELAY_S)
     active_at = time.monotonic()

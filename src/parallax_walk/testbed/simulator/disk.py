@@ -15,6 +15,9 @@ from parallax_walk.training.update import TrainedUpdate
 
 # Sees each batch before it is written, and returns the rows to store in place of equal ones.
 BatchObserver = Callable[[Mapping[str, bytes], Sequence[LedgerRow]], Sequence[LedgerRow]]
+VisitContent = tuple[StoredVisit, TrainedUpdate] | None
+# The file of an early visit has no fsync. Linux writes it back within this time by default.
+WRITEBACK_DELAY_S = 35.0
 
 
 class VolatileCounter:
@@ -42,7 +45,9 @@ class SimulatedDisk:
         self.rows: dict[int, LedgerRow] = {}
         self.blobs: dict[str, bytes] = {}
         self.budget_file = b""
-        self.stored_visit: tuple[StoredVisit, TrainedUpdate] | None = None
+        self.stored_visit: VisitContent = None
+        # Each former value that a power loss can bring back, and the time of its replacement.
+        self._replaced_visits: list[tuple[VisitContent, float]] = []
         self.ledger_end = 0
         # The values and blob names that survive a power loss.
         self.synced_values: dict[str, bytes] = {}
@@ -96,6 +101,21 @@ class SimulatedDisk:
                 self.blobs[name] = self.blobs[name][: random.randrange(len(self.blobs[name]) + 1)]
         self.sync()
 
+    def write_visit(self, content: VisitContent, now: float) -> None:
+        """Store `content` without a sync. None deletes the file."""
+        if content is not self.stored_visit:
+            self._replaced_visits = [*self._list_replaced_visits(now), (self.stored_visit, now)]
+            self.stored_visit = content
+
+    def lose_unsynced_visit(self, random: Random, now: float) -> None:
+        """Keep, tear or revert the visit's file, if it has changed within `WRITEBACK_DELAY_S`."""
+        if replaced := self._list_replaced_visits(now):
+            self.stored_visit = random.choice([self.stored_visit, None, random.choice(replaced)[0]])
+        self._replaced_visits = []
+
+    def _list_replaced_visits(self, now: float) -> list[tuple[VisitContent, float]]:
+        return [item for item in self._replaced_visits if now - item[1] < WRITEBACK_DELAY_S]
+
     def corrupt_blobs(self, random: Random) -> None:
         """Flip one bit in about half of the blobs."""
         for name, blob in self.blobs.items():
@@ -118,7 +138,7 @@ class SimulatedDisk:
     def create_backup(self) -> "SimulatedDisk":
         backup = copy.copy(self)
         backup.rows, backup.blobs, backup.is_full = dict(self.rows), dict(self.blobs), False
-        backup._is_marking = False
+        backup._is_marking, backup._replaced_visits = False, []
         backup._finish_sync()
         return backup
 

@@ -207,15 +207,21 @@ class FaultInjector:
 
     def _drain_site(self, site: int, is_reboot: bool) -> None:
         if not self._is_ended:
-            self._simulation.hosts[site].engine.drain()
+            host = self._simulation.hosts[site]
+            host.engine.drain()
+            deadline = self._loop.now + host.budget_backup.early_result_timeout_s
+            self._wait_for_early_result(site, deadline, is_reboot)
+
+    def _wait_for_early_result(self, site: int, deadline: float, is_reboot: bool) -> None:
+        host = self._simulation.hosts[site]
+        if host.budget_backup.awaits_early_result and self._loop.now <= deadline:
+            self._loop.call_later(0.1, host, self._wait_for_early_result, site, deadline, is_reboot)
+        else:
             self._restart_when_drained(site, self._loop.now + DRAIN_TIMEOUT_S, is_reboot)
 
     def _restart_when_drained(self, site: int, deadline: float, is_reboot: bool) -> None:
         host = self._simulation.hosts[site]
-        if host.budget_backup.awaits_early_result:
-            deadline = self._loop.now + DRAIN_TIMEOUT_S
-        is_drained = host.engine.is_drained and not host.budget_backup.awaits_early_result
-        if not is_drained and self._loop.now <= deadline:
+        if not host.engine.is_drained and self._loop.now <= deadline:
             self._loop.call_later(0.1, host, self._restart_when_drained, site, deadline, is_reboot)
             return
         restart = self._simulation.hold_site(site, False)

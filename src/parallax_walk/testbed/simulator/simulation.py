@@ -138,6 +138,9 @@ class Simulation:
             host.is_alive = False
             self.record_event(site, "node_stopped", {"is_silent": is_silent})
             host.store.lose_unsynced_writes(self.random)
+            if is_silent:
+                # A separate generator leaves the schedule's other draws unchanged.
+                host.store.lose_unsynced_visit(Random(host.boot_id), self.loop.now)
             self.links.update_site(site, is_silent)
 
     def hold_site(self, site: int, is_silent: bool) -> Callable[[], None]:

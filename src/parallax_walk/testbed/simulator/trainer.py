@@ -157,10 +157,11 @@ class SimulatedTrainer:
             self._host.call_later(0, partial(callback, WorkerError(cause)))
 
     def store_visit(self, stored: StoredVisit, result: TrainedUpdate) -> None:
-        self._host.store.stored_visit = stored, result
+        self._host.store.write_visit((stored, result), self._loop.now)
 
     def delete_stored_visit(self) -> None:
-        self._stored_visit = self._host.store.stored_visit = None
+        self._stored_visit = None
+        self._host.store.write_visit(None, self._loop.now)
 
     def get_stored_visit(self) -> StoredVisit | None:
         return self._stored_visit[0] if self._stored_visit else None
