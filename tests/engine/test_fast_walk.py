@@ -41,20 +41,35 @@ def create_fast_simulation():
 
 
 def test_most_holders_neither_decode_nor_verify_a_certificate_before_they_hand_on():
+    """A `TokenTail` has no certificate. `receive_frame` includes the turn of a ready holder."""
     simulation, counts = create_fast_simulation(), Counter()
+    verified_signatures, token_types = [], []
+
+    def verify_signature(verify, *arguments):
+        verified_signatures.append(arguments)
+        return verify(*arguments)
 
     def dispatch_message(engine, dispatch, origin, message):
         old = engine.replica.latest.chain
         dispatch(origin, message)
         new = engine.replica.latest.chain
         if new.tail.slot > old.tail.slot and new.tail.next_holder == engine.context.holder:
-            counts[type(message), new.anchor is not old.anchor] += 1
+            token_types.append(type(message))
+
+    def receive_frame(receive, neighbor, frame):
+        verified_signatures.clear()
+        token_types.clear()
+        receive(neighbor, frame)
+        counts.update((item, len(verified_signatures)) for item in token_types)
 
     for host in simulation.hosts.values():
-        network = host.engine.context.network
-        network._dispatch = partial(dispatch_message, host.engine, network._dispatch)
+        engine, network = host.engine, host.engine.context.network
+        host.verify_signature = partial(verify_signature, host.verify_signature)
+        network._dispatch = partial(dispatch_message, engine, network._dispatch)
+        engine.receive_frame = partial(receive_frame, engine.receive_frame)
     simulation.wait_for_saves(3 * SITE_COUNT)
-    assert counts[TokenTail, False] > 0.9 * counts.total() > 2 * SITE_COUNT
+    assert simulation.loop.run_until(lambda: counts.total() >= 3 * SITE_COUNT, 60)
+    assert counts[TokenTail, 0] > 0.97 * counts.total()
 
 
 @pytest.mark.parametrize("lost_type", [TokenTail, Propose])
