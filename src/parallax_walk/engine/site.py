@@ -256,7 +256,13 @@ class SiteEngine:
             self._is_poll_requested, clock = True, self._host.clock
             is_limited = self._next_poll_at > 0 and not self._holder.is_due
             delay_s = max(0.0, self._next_poll_at - clock.get_time()) if is_limited else 0.0
-            clock.call_later(delay_s, lambda: self._poll() if self._is_poll_requested else None)
+            clock.call_later(delay_s, partial(self._run_requested_poll, self._next_poll_at))
+
+    def _run_requested_poll(self, due_at: float) -> None:
+        """A timer whose request another poll has served must not serve the next one early."""
+        is_due = self._next_poll_at in (0.0, due_at) or self._holder.is_due
+        if self._is_poll_requested and is_due:
+            self._poll()
 
     def _poll(self) -> None:
         self._is_poll_requested, self._next_poll_at = False, 0.0
