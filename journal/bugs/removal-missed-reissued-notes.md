@@ -7,6 +7,9 @@
 
 **Fix.** Both use `WithdrawnTexts`, so they see the same texts.
 
+An independent test then found a regression: a second removed number that once had the texts made them look like templates, so a third number was not asked about.
+Removed numbers now do not count while a text has at most four holders. The import had the same gap, and now asks too if two such texts return.
+
 **Cost.** A removal of a patient reads the digests of all notes once: with 500,000 notes, 2.7, 2.1 and 2.3 s against 2.1, 1.8 and 1.7 s in 0.6.0, alternately on a busy machine. It also asks about a patient of whom two notes were retracted and entered again for one other patient.
 
-**Test.** `test_removal_finds_reissued_notes_whose_old_copies_are_deleted` in `tests/notes/test_returning_patients.py`.
+**Test.** `test_removal_finds_reissued_notes_whose_old_copies_are_deleted` and `test_texts_of_two_removed_numbers_are_no_template` in `tests/notes/test_returning_patients.py`.

@@ -114,6 +114,31 @@ def test_removal_finds_reissued_notes_whose_old_copies_are_deleted(
     assert run_remove(tmp_path, "--patient=1", *SAME)["error"] is None
 
 
+@pytest.mark.parametrize("requests", [[[1, 2]], [[1], [2]]])
+@pytest.mark.parametrize("is_imported_last", [False, True])
+def test_texts_of_two_removed_numbers_are_no_template(tmp_path, requests, is_imported_last):
+    store_rows(tmp_path, *(rows := build_rows(1)))
+    store_rows(tmp_path, *((*row, VOID) for row in rows), *build_rows(2))
+    if not is_imported_last:
+        store_rows(tmp_path, *build_rows(3))
+    for numbers in requests:
+        report = run_remove(
+            tmp_path, *(f"--patient={number}" for number in numbers), *(OTHER * is_imported_last)
+        )
+    if is_imported_last:
+        assert "--moved-notes" in prepare_rows(tmp_path, *build_rows(3))["error"]
+        store_rows(tmp_path, *build_rows(3), options=SAME)
+    else:
+        assert report["unanswered"] and read_all_notes(tmp_path) == []
+        assert run_remove(tmp_path, "--patient=2", *SAME)["error"] is None
+    assert read_all_notes(tmp_path) == []
+
+
+def test_templates_of_many_removed_patients_ask_nothing(tmp_path):
+    store_rows(tmp_path, *(row for number in range(1, 6) for row in build_rows(number)))
+    assert not run_remove(tmp_path, *(f"--patient={item}" for item in range(1, 5)))["unanswered"]
+
+
 def test_templates_of_a_removed_patient_ask_nothing(tmp_path):
     store_rows(tmp_path, *build_rows(1), *build_rows(2, "xyz"), *build_rows(3, TEXTS[1:2]))
     assert run_remove(tmp_path, "--patient=1")["error"] is None

@@ -12,6 +12,8 @@ from parallax_walk.notes.withdrawals.entries import Entry, Kind, format_entry_te
 
 # Enough rows to find a third patient, and so a template, beside several numbers of two.
 _MAX_HOLDER_COUNT = 16
+# A text with more holders is a template, even if all but one of them are withdrawn.
+_MAX_NUMBER_COUNT = 4
 # One shared text is evidence about a patient with at most this many notes.
 MAX_SMALL_NOTE_COUNT = 2
 
@@ -97,31 +99,38 @@ class WithdrawnTexts:
         rows = self._patients.tables.execute(_SELECT_WITHDRAWN_HOLDERS, (text_digest,))
         return {self._patients.find_unit_root(number) for (number,) in rows if number}
 
+    def list_remaining_holders(self, text_digest: bytes) -> set[bytes]:
+        """Omit the withdrawn holders if they are few, because they may all be one patient."""
+        holders = self.list_holders(text_digest)
+        if len(holders) > _MAX_NUMBER_COUNT:
+            return holders
+        return {root for root in holders if root not in self._members}
+
     def list_texts(self, root: bytes) -> set[bytes]:
         query = "SELECT text_digest FROM withdrawn_texts WHERE patient = ?"
-        execute = self._patients.tables.execute
-        return {row[0] for number in self._members[root] for row in execute(query, (number,))}
+        execute, numbers = self._patients.tables.execute, self._members.get(root, ())
+        return {row[0] for number in numbers for row in execute(query, (number,))}
 
 
 def add_requested_pairs(patients: Patients, numbers: list[bytes]) -> None:
     """Call it before erasing these patients, whose texts another number may have too."""
     if not numbers:
         return
-    withdrawn = patients.withdraw_linked_numbers()
+    patients.withdraw_linked_numbers()
     withdrawn_texts = WithdrawnTexts(patients)
     for root in set(map(patients.find_unit_root, numbers)):
         stored_texts = _list_stored_texts(patients, root)
         texts = stored_texts | withdrawn_texts.list_texts(root)
         shared: dict[bytes, set[bytes]] = defaultdict(set)
         for text_digest in texts:
-            if len(others := withdrawn_texts.list_holders(text_digest) - {root}) == 1:
+            if len(others := withdrawn_texts.list_remaining_holders(text_digest)) == 1:
                 shared[others.pop()].add(text_digest)
         for other, shared_texts in shared.items():
             # One text is a template, unless it is all that both numbers have.
             is_evidence = len(shared_texts) > 1 or (
                 shared_texts == (stored_texts or texts) == _list_stored_texts(patients, other)
             )
-            if is_evidence and other not in withdrawn:
+            if is_evidence:
                 patients.add_pair(root, other, Cause.TEXTS)
 
 
@@ -135,21 +144,19 @@ def _add_reissued_pairs(patients: Patients) -> None:
     tables, withdrawn_texts = patients.tables, WithdrawnTexts(patients)
     list_holders = withdrawn_texts.list_holders
     for text_digest, patient, row_id in tables.execute(_SELECT_REISSUED_NOTES).fetchall():
-        holders = list_holders(text_digest)
-        if len(holders) != 2 or (root := patients.find_unit_root(patient)) not in holders:
+        holders, root = list_holders(text_digest), patients.find_unit_root(patient)
+        if root not in holders or withdrawn_texts.list_remaining_holders(text_digest) - {root}:
             continue
-        [owner] = holders - {root}
-        if not patients.is_undecided((patient, owner)):
-            continue
-        texts, owner_texts = (
-            _list_stored_texts(patients, patient),
-            withdrawn_texts.list_texts(owner),
-        )
-        if sum(list_holders(item) == holders for item in texts & owner_texts) > 1:
-            patients.add_pair(patient, owner, Cause.TEXTS, row_id)
-        # Between two patients with further notes, one text is a rare template.
-        elif min(len(texts), len(owner_texts)) <= MAX_SMALL_NOTE_COUNT:
-            patients.add_pair(patient, owner, Cause.TEXT, row_id)
+        for owner in sorted(holders - {root}):
+            if not patients.is_undecided((patient, owner)):
+                continue
+            texts = _list_stored_texts(patients, patient)
+            owner_texts = withdrawn_texts.list_texts(owner)
+            if sum(list_holders(item) == holders for item in texts & owner_texts) > 1:
+                patients.add_pair(patient, owner, Cause.TEXTS, row_id)
+            # Between two patients with further notes, one text is a rare template.
+            elif len(holders) == 2 and min(len(texts), len(owner_texts)) <= MAX_SMALL_NOTE_COUNT:
+                patients.add_pair(patient, owner, Cause.TEXT, row_id)
 
 
 def _encrypt_text(tables: NoteTables, text: bytes) -> bytes:
