@@ -34,6 +34,19 @@ def test_later_run_gets_no_new_share_after_a_restore(consortium, method):
     assert list_end_shares(consortium) == pytest.approx(expected)
 
 
+@pytest.mark.parametrize("epsilon", [3.0, 20.0])
+def test_restored_start_holds_under_another_epsilon(consortium, epsilon):
+    backup = consortium.back_up_machine()
+    start_later_run(consortium)
+    settings = replace(consortium.settings, epsilon=epsilon)
+    expected = consortium.budget.get_run_budget("training", settings).end_share
+    consortium.restore_machine(backup, "empty_state")
+    consortium.start_node()
+    assert consortium.budget.get_run_budget("training", settings).end_share == pytest.approx(
+        expected
+    )
+
+
 def test_reservation_is_witnessed_if_an_earlier_release_drops_the_start(consortium, monkeypatch):
     create_batch = collector.Batch
 

@@ -197,7 +197,8 @@ class ShareStart(NamedTuple):
     cohort_number: int
     visit_count: int
     run_id: int
-    costs: tuple[tuple[SplitName, Order, FiniteFloat], ...]
+    # The items of each split's curve, because a later `epsilon` has another order.
+    costs: tuple[tuple[SplitName, tuple[tuple[Order, FiniteFloat], ...]], ...]
 
 
 class Reading(NamedTuple):

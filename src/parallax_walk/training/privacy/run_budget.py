@@ -8,7 +8,7 @@ from typing import NamedTuple
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.notes.corpus import Split
-from parallax_walk.protocol.reservations import ShareStart, compute_bound
+from parallax_walk.protocol.reservations import ShareStart
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.history import History, OwnRunStart, convert_to_bounds
 from parallax_walk.training.privacy.other_spending import OtherSpending
@@ -81,14 +81,11 @@ def record_run_start(
 
 
 def create_share_start(history: History, settings: PrivacySettings) -> ShareStart | None:
-    """Return what the other sites keep of the current run's start, at one order."""
+    """Return what the other sites keep of the current run's start."""
     if (training := history.own_run_starts.get((settings.run_id, "training"))) is None:
         return None
-    order, costs = create_filter(settings.epsilon, settings.delta).order, []
-    for (run_id, split), start in history.own_run_starts.items():
-        if run_id == settings.run_id:
-            bounded_order = min(order, max(curve := dict(start.costs)))
-            costs.append((split, bounded_order, compute_bound(curve, bounded_order)))
+    starts = history.own_run_starts.items()
+    costs = [(split, start.costs) for (run_id, split), start in starts if run_id == settings.run_id]
     return ShareStart(
         history.run_id,
         history.cohort.number,
@@ -99,13 +96,12 @@ def create_share_start(history: History, settings: PrivacySettings) -> ShareStar
 
 
 def restore_share_start(history: History, start: ShareStart | None, replaces_own: bool) -> None:
-    """Without `replaces_own`, a start that the files have stays, because it has every order."""
+    """Without `replaces_own`, a start that the files have stays."""
     if start is None or start.cohort_number != history.cohort.number:
         return
-    for split, order, cost in start.costs:
+    for split, curve in start.costs:
         if replaces_own or (start.run_id, split) not in history.own_run_starts:
-            own_start = OwnRunStart(start.visit_count, ((order, cost),))
-            history.own_run_starts[start.run_id, split] = own_start
+            history.own_run_starts[start.run_id, split] = OwnRunStart(start.visit_count, curve)
 
 
 def record_new_consortium(history: History, settings: PrivacySettings) -> None:
