@@ -41,3 +41,7 @@ With exports that overlap by less than half, a kept retraction is asked about ag
   which a directory that began with the current rows sees for the first time. Without a retraction, such a text is skipped too, as is one beside a new row with a future date. No retracted text is used. The last column of the table counts the dropped corrections.
 
 **Tests.** `tests/notes/test_kept_retractions.py` and `tests/notes/test_change_logs.py`.
+
+**Two regressions,** found by an independent comparison of random feeds with the earlier code. A source without versions writes no marks, so a full log offered a text
+that its retraction had erased long before. Such a source is judged by its known texts again. And `keep` offered the stored text although the retraction quoted it, which it now never does beside one unquoted text.
+`test_log_without_versions_does_not_offer_an_erased_text_again` and `test_keep_does_not_offer_the_stored_text_that_the_retraction_quotes` show them.

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.notes.note_files import read_all_notes
-from tests.notes.note_rows import NO_HELD_OUT, VOID, prepare_rows, store_rows
+from tests.notes.note_files import encode_rows, read_all_notes, run_unanswered
+from tests.notes.note_rows import HEADER, NO_HELD_OUT, VOID, prepare_rows, store_rows
 
 KEEP, ERASE = ["--deleted-notes=keep"], ["--deleted-notes=erase"]
 FUTURE = "2190-01-01"
@@ -66,6 +66,30 @@ def test_misdated_text_that_was_erased_without_a_question_stays_out(directory):
     store_rows(directory, build_row("corrected", 5), options=KEEP)
     store_rows(directory, wrong, build_row("amended", 7))
     assert read_all_notes(directory) == ["amended"]
+
+
+@pytest.mark.parametrize("is_correction_alone", [False, True])
+def test_log_without_versions_does_not_offer_an_erased_text_again(tmp_path, is_correction_alone):
+    def import_rows(*rows, options=()):
+        content = encode_rows(HEADER[:4], *(row[:4] for row in rows))
+        options = ("--status-column=state", *NO_HELD_OUT, *options)
+        assert run_unanswered(tmp_path, "a.csv", content, *options)["error"] is None
+
+    log = [build_row("wrong", ""), build_retraction(""), build_row("corrected", "")]
+    import_rows(log[0])
+    import_rows(log[1])
+    if is_correction_alone:
+        import_rows(log[2], options=KEEP)
+    import_rows(*log, options=[] if is_correction_alone else KEEP)
+    assert read_all_notes(tmp_path) == ["corrected"]
+
+
+@pytest.mark.parametrize("options", [[], ["--conflicts=keep-stored"]])
+def test_keep_does_not_offer_the_stored_text_that_the_retraction_quotes(tmp_path, options):
+    store_rows(tmp_path, build_row("wrong", ""), options=NO_HELD_OUT)
+    rows = build_retraction("", "wrong"), build_row("corrected", 3)
+    store_rows(tmp_path, *rows, options=[*KEEP, *options])
+    assert read_all_notes(tmp_path) == ["corrected"]
 
 
 def test_stored_text_with_a_future_date_is_withheld_and_stays_replaced(directory):

@@ -140,7 +140,7 @@ def resolve_heads(
         if options.deleted_notes is None:
             return Conflict.WITH_DELETION
         if not is_consistent(versions) and (certain := list_unretracted_heads(heads, changes)):
-            versions = certain | versions.intersection(changes.stored)
+            versions = certain
     if is_consistent(versions):
         return versions
     stored = versions.intersection(changes.stored)

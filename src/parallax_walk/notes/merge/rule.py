@@ -169,7 +169,8 @@ def merge_changes(changes: Changes) -> set[Head]:
 def list_unretracted_heads(heads: Set[Head], changes: Changes) -> set[Head]:
     """Return the heads of the only text that no retraction quotes, or else those that follow all.
 
-    A text that no retraction quotes may still have preceded the retracted one.
+    A text that no retraction quotes may still have preceded the retracted one. The stored heads
+    that none quotes are added to these.
     """
     retracted_texts = {
         head: {
@@ -183,7 +184,8 @@ def list_unretracted_heads(heads: Set[Head], changes: Changes) -> set[Head]:
     unquoted = {head for head, texts in retracted_texts.items() if head.text_digest not in texts}
     if len({head.text_digest for head in unquoted}) == 1:
         return unquoted
-    return {head for head, texts in retracted_texts.items() if not texts}
+    certain = {head for head, texts in retracted_texts.items() if not texts}
+    return certain and certain | unquoted.intersection(changes.stored)
 
 
 def digest_resolution(loser: Head, winner: Head, is_repeatable: bool = False) -> bytes:
@@ -235,10 +237,15 @@ def _list_hidden_changes(heads: Set[Head], readable: list[Head], changes: Change
             return is_disputed or later.is_live
         return is_disputed and bool(later.max_version) and not earlier.max_version
 
+    def is_discarded(head: Head) -> bool:
+        # Only a source with versions marks its discarded rows.
+        is_repeated = not changes.has_versions and _is_known(head, changes.history)
+        return is_repeated or changes.has_mark(digest_change(head))
+
     hidden = {
         head
         for head in readable
-        if not (head.is_live and changes.is_new(head) and changes.has_mark(digest_change(head)))
+        if not (head.is_live and changes.is_new(head) and is_discarded(head))
         and not _has_successor(head, (h for h in readable if not is_presumed(head, h)), changes)
     }
     if not is_disputed and any(head.is_live for head in hidden):
