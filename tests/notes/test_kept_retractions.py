@@ -227,3 +227,17 @@ def test_repeated_text_with_a_future_date_hides_no_amendment(directory):
 def test_correction_without_a_version_beside_the_retracted_row_is_not_dropped(directory):
     log = [build_row("first", 1), build_retraction(3), build_row("corrected", "")]
     assert prepare_rows(directory, *log)["error"] or read_all_notes(directory) == ["corrected"]
+
+
+@pytest.mark.xfail(strict=True, reason="the earlier answer covers it in an overlapping export")
+def test_use_new_takes_no_text_that_a_further_retraction_quotes(tmp_path):
+    def import_rows(*rows, options=()):
+        content = encode_rows(HEADER[:4], *(row[:4] for row in rows))
+        options = ("--status-column=state", *NO_HELD_OUT, *options)
+        run_unanswered(tmp_path, "a.csv", content, *options)
+
+    first, kept, wrong = (build_row(text, "") for text in ("first", "kept", "wrong"))
+    import_rows(first, build_retraction("", "first"))
+    import_rows(first, build_retraction("", "first"), kept, options=KEEP)
+    import_rows(kept, first, wrong, build_retraction("", "wrong"), options=["--conflicts=use-new"])
+    assert "wrong" not in read_all_notes(tmp_path)
