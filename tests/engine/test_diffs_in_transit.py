@@ -56,10 +56,10 @@ def get_newest_step(simulation):
     return max(host.engine.replica.latest.chain.tail.step for host in simulation.hosts.values())
 
 
-def collect_unconfirmed_records(simulation, received_hashes, duration_s, min_lag_ms=0):
+def collect_unconfirmed_records(simulation, received_hashes, duration_s, is_selected=None):
     """Return the updates that were proposed before any receipt for their diffs had arrived.
 
-    Those whose parent was less than `min_lag_ms` ahead of the certificate are left out.
+    `is_selected` gets each one's parent and that parent's lead over the certificate, in ms.
     """
     records, seen_steps = [], set(range(get_newest_step(simulation) + 1))
 
@@ -67,8 +67,12 @@ def collect_unconfirmed_records(simulation, received_hashes, duration_s, min_lag
         if isinstance(message, Propose) and message.proposal.chain.tail.step not in seen_steps:
             chain = message.proposal.chain
             seen_steps.add(chain.tail.step)
-            lag_ms = chain.entries[-2].record.walk_time_ms - chain.anchor.walk_time_ms
-            if lag_ms >= min_lag_ms and get_diff_hash(chain.tail) not in received_hashes:
+            parent = chain.entries[-2].record
+            if is_selected and not is_selected(
+                parent, parent.walk_time_ms - chain.anchor.walk_time_ms
+            ):
+                return False
+            if get_diff_hash(chain.tail) not in received_hashes:
                 records.append(chain.tail)
         return False
 
@@ -110,9 +114,17 @@ def test_holder_waits_for_the_receipts_while_commits_lag():
     received_hashes = delay_receipts(simulation, 0.3)
     delay_messages(simulation, Votes, 1.8)
     simulation.loop.run_for(3)
-    step = get_newest_step(simulation)
-    records = collect_unconfirmed_records(simulation, received_hashes, 6, min_lag_ms=1600)
+    step, late_parents = get_newest_step(simulation), []
+
+    def is_commit_late(parent, lag_ms):
+        # Without any delay, the certificate is up to two records behind.
+        if is_late := lag_ms > 1000 + 2 * parent.typical_interval_ms:
+            late_parents.append(parent)
+        return is_late
+
+    records = collect_unconfirmed_records(simulation, received_hashes, 6, is_commit_late)
     assert not records and get_newest_step(simulation) > step + SITE_COUNT
+    assert len(late_parents) > SITE_COUNT
 
 
 @pytest.mark.parametrize("is_acceptor", [False, True])

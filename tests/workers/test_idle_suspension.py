@@ -52,7 +52,10 @@ def test_trainer_that_hangs_at_its_fork_server_is_killed(fork_server, monkeypatc
             try:
                 if is_reused:
                     trainer.prepare(SETTINGS, 0)
+                runner = trainer._runner
                 await wait_until(lambda: not worker.is_running(), 3 * REUSE_TIMEOUT_S)
+                # A visit that starts before the client has read the reset would fail with it.
+                await wait_until(lambda: runner is None or trainer._runner is not runner)
             finally:
                 with contextlib.suppress(psutil.NoSuchProcess):
                     worker.kill()
