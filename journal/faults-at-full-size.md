@@ -8,3 +8,47 @@ On 32 cores, 600 nodes stop near 20 updates a second, a kill keeps the page cach
    The estimated need is 12 machines of 8 cores and a small one for the readers, for one run of 9 minutes, and the same again after any fix.
 2. What causes the fetch timeouts, the dips and the held requests of [2,000 sites](full-size-runs.md#2000-sites-at-depth-384)? The estimated need is 24 machines, for a traced run of 5 minutes, and three after the fixes, alternated with the code before them.
 3. Why do reads take seconds while a version of 84 MB spreads? On 32 cores, the evaluations of that size never end. The estimated need is 6 machines, for a traced run of 5 minutes, and another after a fix.
+
+The machines were virtual, with AMD EPYC cores, as in [the earlier runs](full-size-runs.md#method). *Steal* is the time that they waited for a physical core. All runs together took 216 core-hours, and none had a violation.
+
+## Power losses and partitions
+
+`consortium-private.json` at depth 100, with 50 sites on each machine. A power loss drops unsynced writes, and a machine needed 35 to 70 s to run all of its nodes again. Each column is **one run, on its own set of machines**.
+
+| Longest wait for a save, s | `6f1faf74` | `992ac60e` |
+|---|---|---|
+| Power loss of one machine | 3.3 | 3.5 |
+| Three machines cut off for 20 s | 4.4 | 3.2 |
+| Power loss of two machines, their return, and 30 s of another's disk at 300 operations a second | **14.9** | 5.4 |
+| Two machines cannot send for 15 s | 1.9 | 3.0 |
+| Power loss of all, from 60% running | 11 | 19 |
+| **Other figures** | | |
+| Saved updates in about 590 s | 16,811 | 14,387 |
+| Updates a second from 20 to 355 s; steal, of 96 cores | 30.0; 5.1 | 27.8; 9.6 |
+| Updates that a running receiver never acknowledged | 1 | 0 |
+| Reads that running sites answered | 99.7% | 99.7% |
+
+**Every promise held.** The first run showed two bugs. [Returning sites held up the round](bugs/returning-sites-held-up-the-round.md): for 20 s the walk made at most 7 updates a second.
+And [a receiver had missed its token](bugs/missed-token-was-never-saved.md). In the second run, neither showed, although the rate still fell to 4 a second for 5 s as the first machine returned.
+After the loss of all, the second run resumed later, and both stayed below half of their rate for 20 s more. That was not examined.
+
+## 2,000 sites
+
+[The first traced run](full-size-runs.md#why-checkpoints-were-late) gave the causes. The repairs were then compared on one set of 24 machines at depth 384, alternately, new first, and both under the tracer. The window is from 60 s to the end, at 183 to 246 s.
+
+| | `b8a3ebff` | `b5633374` |
+|---|---|---|
+| Steal, of 192 cores | 12, 19, 21 | 21, 25, 28 |
+| Updates a second | 41.8, 32.0, 26.6 | 33.9, **18.0, 21.1** |
+| Fetch timeouts, whole run | 71, 1,054, 37 | 526, 304, 100 |
+| Record to `saved`, p99, s | 3.5, 4.9, 4.1 | 5.9, **25.1**, 10.1 |
+| Reads without an answer, of about 2,000 | 0, 0, 0 | 0, 11, 3 |
+| Read p99, s | 1.7, 1.5, 3.1 | 1.3, 1.9, 3.4 |
+
+**No gain is shown, and the new engine was slower in all three pairs.** It also had more steal in each. At the one equal steal, of 21 cores, it made 33.9 updates a second against 26.6, so these runs cannot separate the code from the machines.
+Its second run fell to 8 updates a second for 40 s, while the machines of three acceptors lost 1.9 to 3 of their 8 cores. The repairs let acceptors that are as late as a quorum keep their seats, so they may have prolonged that.
+The comparison must be repeated with both engines at the same time, on machines that swap.
+
+## 84 MB
+
+One traced run of `b2540c00` on 6 machines had 13.8 sites computing from 70 s on, and answered every read, with a p99 of 6.9 s. [The cause](read-latency.md) is a saturated inference thread at one site, and not the version's spread. No fix was made, so the run was not repeated.
