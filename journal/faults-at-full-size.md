@@ -29,7 +29,7 @@ The machines were virtual, with AMD EPYC cores, as in [the earlier runs](full-si
 | Reads that running sites answered | 99.7% | 99.7% |
 
 **Every promise held.** The first run showed two bugs. [Returning sites held up the round](bugs/returning-sites-held-up-the-round.md): for 20 s the walk made at most 7 updates a second.
-And [a receiver had missed its token](bugs/missed-token-was-never-saved.md). In the second run, neither showed, although the rate still fell to 4 a second for 5 s as the first machine returned.
+And [a receiver had missed its token](bugs/missed-token-was-never-saved.md). In the second run, neither showed, although the rate still fell to 4 a second for 5 s when the partition began during the first machine's return.
 After the loss of all, the second run resumed later, and both stayed below half of their rate for 20 s more. That was not examined.
 
 ## 2,000 sites
