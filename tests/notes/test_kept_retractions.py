@@ -1,5 +1,7 @@
 """Neither a doubtful version nor the answer `keep` leaves a retracted text in the store."""
 
+from functools import partial
+
 import pytest
 
 from tests.notes.note_files import encode_rows, read_all_notes, run_unanswered
@@ -229,13 +231,32 @@ def test_correction_without_a_version_beside_the_retracted_row_is_not_dropped(di
     assert prepare_rows(directory, *log)["error"] or read_all_notes(directory) == ["corrected"]
 
 
-@pytest.mark.xfail(strict=True, reason="the earlier answer covers it in an overlapping export")
-def test_use_new_takes_no_text_that_a_further_retraction_quotes(tmp_path):
-    def import_rows(*rows, options=()):
-        content = encode_rows(HEADER[:4], *(row[:4] for row in rows))
-        options = ("--status-column=state", *NO_HELD_OUT, *options)
-        run_unanswered(tmp_path, "a.csv", content, *options)
+def import_without_versions(directory, *rows, options=()):
+    content = encode_rows(HEADER[:4], *(row[:4] for row in rows))
+    run_unanswered(directory, "a.csv", content, "--status-column=state", *NO_HELD_OUT, *options)
 
+
+def test_use_new_does_not_answer_a_retraction_without_a_text(tmp_path):
+    import_rows = partial(import_without_versions, tmp_path)
+    first, kept, wrong = (build_row(text, "") for text in ("first", "kept", "wrong"))
+    retraction = build_retraction("", "")
+    import_rows(first, retraction)
+    import_rows(first, retraction, kept, options=KEEP)
+    import_rows(kept, wrong, retraction, options=["--conflicts=use-new"])
+    import_rows(wrong, retraction)
+    assert "wrong" not in read_all_notes(tmp_path)
+
+
+def test_correction_beside_a_repeated_stored_text_can_be_imported(tmp_path):
+    first, wrong, right = (build_row(text, "") for text in ("first", "wrong", "right"))
+    import_without_versions(tmp_path, first)
+    rows, options = (first, wrong, build_retraction("", "wrong"), right), "--conflicts=use-new"
+    import_without_versions(tmp_path, *rows, options=(*KEEP, options))
+    assert read_all_notes(tmp_path) == ["right"]
+
+
+def test_use_new_takes_no_text_that_a_further_retraction_quotes(tmp_path):
+    import_rows = partial(import_without_versions, tmp_path)
     first, kept, wrong = (build_row(text, "") for text in ("first", "kept", "wrong"))
     import_rows(first, build_retraction("", "first"))
     import_rows(first, build_retraction("", "first"), kept, options=KEEP)

@@ -192,6 +192,9 @@ class HeadMerger:
         # A stored text without a version may become current again.
         final = {head for head in losers if head.max_version not in (NO_VERSION, UNKNOWN_VERSION)}
         final |= {head for head in changes.incoming if head.action != Action.UNREADABLE} - heads
+        if self._options.deleted_notes is None and not changes.has_versions:
+            # An answer about texts says nothing of a retraction that may follow the new one.
+            final = {head for head in final if head in losers or not head.is_deletion}
         for loser, winner in itertools.product(final, heads):
             values = (key, rule.digest_resolution(loser, winner, changes.is_repeatable(loser)))
             self._tables.execute("INSERT OR IGNORE INTO resolutions VALUES (?, ?)", values)

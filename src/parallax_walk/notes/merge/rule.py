@@ -163,6 +163,10 @@ def merge_changes(changes: Changes) -> set[Head]:
         for other in heads
         if _is_overruled(head, other, changes) and not changes.is_further(head, other)
     }
+    # No earlier answer can have been about a retraction that quotes a text which was then unknown.
+    new_texts = {head.text_digest for head in heads if head.is_live}
+    new_texts -= changes.list_former_texts() | {head.text_digest for head in changes.stored}
+    overruled -= {head for head in overruled if head.is_deletion and head.text_digest in new_texts}
     return heads - overruled or heads
 
 
@@ -170,7 +174,7 @@ def list_unretracted_heads(heads: Set[Head], changes: Changes) -> set[Head]:
     """Return the heads of the only text that no retraction quotes, or else those that follow all.
 
     A text that no retraction quotes may still have preceded the retracted one. The stored heads
-    that none quotes are added to these.
+    that none quotes are added to these. If no head follows all, return all that none quotes.
     """
     retracted_texts = {
         head: {
@@ -185,7 +189,7 @@ def list_unretracted_heads(heads: Set[Head], changes: Changes) -> set[Head]:
     if len({head.text_digest for head in unquoted}) == 1:
         return unquoted
     certain = {head for head, texts in retracted_texts.items() if not texts}
-    return certain and certain | unquoted.intersection(changes.stored)
+    return certain | unquoted.intersection(changes.stored) if certain else unquoted
 
 
 def digest_resolution(loser: Head, winner: Head, is_repeatable: bool = False) -> bytes:
