@@ -52,3 +52,10 @@ The comparison must be repeated with both engines at the same time, on machines 
 ## 84 MB
 
 One traced run of `b2540c00` on 6 machines had 13.8 sites computing from 70 s on, and answered every read, with a p99 of 6.9 s. [The cause](read-latency.md) is a saturated inference thread at one site, and not the version's spread. No fix was made, so the run was not repeated.
+
+## Questions for the release, written before the runs
+
+1. Did the repairs of overload slow 2,000 sites? They do not fit one machine, and the alternated runs above could not separate the code from the steal. So `b8a3ebff` and `65edad75` run at the same time,
+   without the tracer, on two sets of 24 machines that swap after each run. The estimated need is four runs of 5 minutes.
+2. What rate does the release have with the defaults at 600 sites when cores do not limit it, beside 0.6.0? Does it keep every promise through real power losses? One machine shows neither.
+   The estimated need is two sets of 12 machines for three runs of 7 minutes, and one set for a run with faults.
