@@ -42,7 +42,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       initContainers:
         - name: enrol
-          image: &image parallax:0.6.0
+          image: &image parallax:0.7.0
           command:
             - sh
             - -ec

@@ -42,6 +42,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Twenty updates a second through one token](token-pipeline.md)
 - [Bytes and CPU time per update under lookahead](traffic-per-update.md)
 - [What the fixes of 0.5.0 cost a handoff](cost-of-the-fixes.md)
+- [What the fixes of 0.7.0 cost](cost-of-0-7-0.md)
 - [The order of turns at any depth](tour.md)
 - [Slow sites: early starts, passes and debts](slow-sites.md)
 - [A bound in turns for a site that is off the route](exclusion-bounds.md)
