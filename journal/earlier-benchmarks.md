@@ -2,8 +2,25 @@
 
 These series stood in [the manual](../docs/benchmarks.md), which describes the method. No run had a violation.
 Unless stated, figures are from three runs of commit `3220270` on an otherwise idle virtual machine with 32 AMD EPYC
-vCPUs, and a single figure is their median. Only the first section has witness rounds, and the second precedes the
+vCPUs, and a single figure is their median. Only the first two sections have witness rounds, and the third precedes the
 [fixes of release 0.5.0](cost-of-the-fixes.md).
+
+## 600 sites, shortly before release 0.6.0
+
+`consortium-private` with `--duration-s 170`, which is less than one round. The two commits ran alternately, and a cell lists the runs in order.
+The first two runs of each waited much longer for the host's CPUs. Those of 0.5.0 were stopped before their check ended, so they lack some figures.
+
+| | Release 0.5.0 | `d79f1dc8` |
+|---|---|---|
+| **Share of the ceiling, %** | 88.2, 88.8, 90.3 | **87.4, 89.1, 89.7** |
+| Mean overhead per handoff, ms | -, -, 60 | 73, 61, 57 |
+| MB on all links per update | -, -, 20.2 | 18.7, 17.9, 17.6 |
+| Core-seconds per update | 9.6, 9.7, 9.0 | 8.8, 8.4, 7.1 |
+| Reads answered, % | -, -, 100 | 99.1, 100, 99.3 |
+| Read p99, s | -, -, 0.67 | 0.62, 0.48, 0.39 |
+| Median node, % of a core | -, -, 1.1 | 1.2, 1.2, 1.0 |
+
+The likely cause of the refused reads was fixed afterwards, and this series was not repeated.
 
 ## 600 sites with witness rounds
 

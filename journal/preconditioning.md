@@ -88,7 +88,7 @@ It costs 5 to 6% of the time of a row of 32 tokens, which the modeled time inclu
 
 ## Result
 
-Time to 0.3.0's quality after five rounds, three seeds. [The manual](../docs/learning.md#600-sites) has the whole table.
+Time to 0.3.0's quality after five rounds, three seeds. [Every case](#every-case) is below.
 
 | Case | Target | Before | Now |
 |---|---|---|---|
@@ -105,6 +105,52 @@ goal of 92.4% lies. No variant had more than 92.5% there. By the loss, the two m
 
 The lead shrinks in a long run. distilgpt2's text is 0.08 ahead after 250 visits and 0.016 after 1,900, in one seed. No longer
 run of it was made, so it is open whether the higher rate needs a faster decay.
+
+### Every case
+
+[The manual](../docs/learning.md#600-sites) has the method. The figures are from e897545, and release 0.3.0 (a761831) ran under the same conditions.
+Those marked \* are from 9eedb8d, which precedes the preconditioner and the weighting by error.
+
+The first columns give what the defaults need to reach the quality of 0.3.0 after five rounds, as a
+share of what 0.3.0 needs. The budget is the share that sites of 2,000 patients have spent. The last
+columns give the visits to a given quality, as a multiple of those in a shuffled order. Each figure is from
+the mean curve of three seeds. Accuracy flattens near 93%, so its ratios vary by about a fifth between
+equal runs, and those of plain text by a twentieth.
+
+| Task, model | Skew | 0.3.0's quality | Visits | Time | Budget | Against shuffled: 0.3.0 | Defaults |
+|---|---|---|---|---|---|---|---|
+| Labels, pythia-14m | region | 92.4% | 0.33 | 0.60 | 0.30 | 2.04 | 0.86 |
+| | kind | 92.7% | 0.29 | 0.54 | 0.28 | 1.02 | 1.04\* |
+| | none | 92.8% | 0.25 | 0.46 | 0.26 | 1.08 | 1.16\* |
+| | size | 91.9% | 0.25 | 0.45 | 0.26 | 1.02 | 0.88\* |
+| | uplink | 84.9% | 0.11 | 0.20 | 0.13 | 1.77 | 1.09\* |
+| Labels, distilgpt2 | region | 92.5% | 0.10 | 0.18 | 0.11 | 2.60 | 1.15\* |
+| | kind | 93.1% | 0.12 | 0.22 | 0.13 | 1.05 | 0.99\* |
+| | none | 93.5% | 0.21\* | 0.36\* | 0.23\* | 1.10 | 0.78\* |
+| Text, pythia-14m | region | 3.603 | 0.23 | 0.41 | 0.25 | 1.12 | 1.00\* |
+| | kind | 3.601 | 0.23 | 0.42 | 0.25 | 0.97 | 1.01\* |
+| | none | 3.606 | 0.32\* | 0.56\* | 0.30\* | 1.03 | 1.03\* |
+| | size | 3.607 | 0.26 | 0.48 | 0.27 | 1.08 | |
+| Text, distilgpt2 | region | 3.161 | 0.14 | 0.27 | 0.17 | 1.33 | 1.00\* |
+| | kind | 3.156 | 0.21\* | 0.36\* | 0.23\* | 0.97 | 0.97\* |
+| | none | 3.154 | 0.21\* | 0.38\* | 0.24\* | 0.98 | 0.98\* |
+| Labels of `kernel`, pythia-14m | region | 42.8% | 0.32 | 0.57 | 0.30 | 2.10 | |
+
+The corpus is `ontologies` unless stated. The time falls less than the visits, because a visit takes
+1.8 times as long as in 0.3.0. The defaults ran for five rounds on `kernel`, and otherwise for 430 to 1,500 visits, which is
+past 0.3.0's quality. The last column covers the first 500 visits, or 300 in the first row, and the one before it 1,500.
+
+On `kernel`'s labels, 0.3.0 reached a loss of 1.78 against 1.66, and its last version was worse than the base at 100 to 200 sites against 100.
+
+Twelve real nodes, made by the production commands with the same small model and notes, read full batches,
+of 256 on both sides (`benchmarks.learning.consortium.real_cluster`). They learned slightly faster than the benchmark's
+smaller samples at first, and spent the same epsilon, 5.1. There was one run of the nodes and three of the
+benchmark, at 142bb58, which precedes the present batch, rate and preconditioner:
+
+| pythia-14m, skew by region | 100 visits | 200 | 300 |
+|---|---|---|---|
+| Text loss: nodes, benchmark | 3.97, 4.01 | 3.89, 3.92 | 3.85, 3.86 |
+| Label accuracy: nodes, benchmark | 65%, 57% | 80%, 78% | 86%, 83% |
 
 ## Small sites: still missed
 

@@ -169,6 +169,31 @@ were served. A fourth run and four of distilgpt2 were stopped during their scori
 With 60 private sites, the built-in model and a 16 MB adapter, all six versions of 400 s were published.
 An evaluation took a site 0.6 to 2.1 s, and 3 to 5 s the first time.
 
+### Eight later runs
+
+    python -m benchmarks.learning.damaged_versions CORPORA/ontologies label --damage one_label
+
+Five real nodes train on ontology definitions, as plain text or to name the topic, with 90% of a site's
+examples in one label. *Rare* adds `--rare-share 0.05`, which gives one label 5% of every site's examples.
+*Aged* starts with 8% of the held-out budget, as after 30 days. After 3 to 9 healthy minutes, the sites
+get wrong rows, for one label or for all, except in the first run. Unlike the default, a version is due
+every 30 to 120 s. Stock PEFT scores each version on 300 to 800 unseen rows a site. The runs shared a
+busy machine, and made 49 to 276 visits. They were recorded at `746e729`, before release 0.4.0, so the
+private ones do not have the later clips and pacing.
+
+| Model, task | Privacy | Patients a site | Served | Held | Loss within two errors | Largest miss | Most served above the best so far | `best` above the true best |
+|---|---|---|---|---|---|---|---|---|
+| distilgpt2, text | off | 2,000 | 4 | 0 | 4 of 4 | 0.03 | 0.00 | 0.00 |
+| distilgpt2, labels, rare | off | 2,000 | 7 | 4 | 7 of 7 | 0.05 | 0.06 | 0.00 |
+| pythia-14m, labels | off | 100 | 5 | 9 | 5 of 5 | 0.30 | 0.00 | 0.00 |
+| pythia-14m, text | on | 100 | 10 | 2 | 4 of 4 | 0.40 | 0.00 | 0.10 |
+| pythia-14m, labels | on | 100 | 5 | 1 | 4 of 5 | 1.31 | 0.00 | 0.00 |
+| pythia-14m, labels, rare, two runs | on | 2,000 | 7 | 4 | 7 of 7 | 0.20 | 0.00 | 0.00 |
+| pythia-14m, labels, rare, aged | on | 20,000 | 4 | 1 | 4 of 4 | 0.10 | 0.00 | 0.00 |
+
+No run paused. Most of the private models were still improving despite the wrong rows, so these runs say
+little about damage.
+
 ## Replays of recorded losses
 
 Single runs on real nodes could not tell a fault from bad luck. So the stand-in walk of
