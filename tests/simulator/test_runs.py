@@ -8,6 +8,7 @@ from parallax_walk.engine.versions.review import get_measured_initial
 from parallax_walk.protocol.records import Kind
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_label
+from parallax_walk.testbed.simulator.event_loop import ViolationError
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -168,3 +169,17 @@ def test_run_starts_under_lookahead_from_files_of_an_earlier_process():
     simulation.stop_sites(simulation.sites)
     simulation.start_sites(simulation.sites)
     simulation.wait_for_run(timeout_s=8)
+
+
+def test_checker_admits_zeros_in_a_new_run_only_as_the_rounding_of_its_ancestor():
+    simulation = RunSimulation(5, lookahead_depth=3)
+    old_record, zeros = simulation.head, simulation.initial_weights
+    simulation.authority.start_run(16)
+    simulation.wait_for_run()
+    simulation.wait_for_saves(5)
+    history, record = simulation.checker.history, simulation.head
+    run_id, multiple = record.run.run_id, 101
+    history.check_visit_run(zeros, run_id, record, multiple)
+    for ancestor, grid_multiple in ((None, 1), (record, 1), (record, 2), (old_record, multiple)):
+        with pytest.raises(ViolationError, match="weights of run id 0 are used"):
+            history.check_visit_run(zeros, run_id, ancestor, grid_multiple)

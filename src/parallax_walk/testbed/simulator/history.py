@@ -135,6 +135,28 @@ class History:
         if (own_id := self._run_ids.get(weights_hash, run_id)) != run_id:
             raise ViolationError(f"weights of run id {own_id} are used under run id {run_id}")
 
+    def check_visit_run(
+        self, weights: Weights, run_id: int, ancestor: Record | None, grid_multiple: int
+    ) -> None:
+        """A rounded checkpoint of `ancestor` can equal weights of another run, such as zeros."""
+        has_other_run = self._run_ids.get(weights.weights_hash, run_id) != run_id
+        if has_other_run and ancestor is not None and grid_multiple > 1:
+            expected = round_weights(self._replay_weights(ancestor), grid_multiple)
+            if ancestor.run.run_id == run_id and expected.match_hash(weights.weights_hash):
+                self.check_run(ancestor.weights_hash, run_id)
+                return
+        self.check_run(weights.weights_hash, run_id)
+
+    def _replay_weights(self, record: Record) -> Weights:
+        """Return the weights of `record`, which need not be chosen, and change no lineage."""
+        weights, line = dict(self._weights), [record]
+        while line[-1].slot:
+            line.append(self.proposed[line[-1].parent_hash])
+        lineage = Lineage(line.pop(), weights)
+        for child in reversed(line):
+            lineage.append_record(child, self.rollbacks)
+        return weights[record.weights_hash]
+
     def is_ancestor(self, ancestor: Record, record: Record) -> bool:
         """A record counts as its own ancestor."""
         while record.slot > ancestor.slot:

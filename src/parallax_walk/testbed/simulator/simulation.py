@@ -108,8 +108,10 @@ class Simulation:
         else:
             check_event()
 
-    def check_weights_run(self, weights: Weights, run_id: int) -> None:
-        self.checker.history.check_run(weights.weights_hash, run_id)
+    def check_weights_run(self, site: int, weights: Weights, run_id: int, is_early: bool) -> None:
+        visit = self.hosts[site].engine._lookahead._visit if is_early else None
+        ancestor, grid_multiple = (visit.ancestor, visit.grid_multiple) if visit else (None, 1)
+        self.checker.history.check_visit_run(weights, run_id, ancestor, grid_multiple)
 
     def record_signature(self, site: int, data: bytes) -> None:
         self.checker.check_vote(self.hosts[site], data)

@@ -105,7 +105,8 @@ class SimulatedTrainer:
         age: int = 0,
         origin: Origin | None = None,
     ) -> None:
-        self._simulation.check_weights_run(weights, manifest.run.run_id)
+        is_early = origin is not None
+        self._simulation.check_weights_run(self._host.site, weights, manifest.run.run_id, is_early)
         if self._machine.crashes_on_token:
             self._host.crash(self._random.uniform(0.1, 1.5))
         self._visit_id = visit_id = self._visit_id + 1
