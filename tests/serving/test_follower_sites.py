@@ -4,6 +4,7 @@ import os
 import socket
 import subprocess
 import sys
+from concurrent.futures import Future, wait
 from contextlib import nullcontext, suppress
 
 import pytest
@@ -167,6 +168,69 @@ def test_hung_vllm_holds_up_no_withdrawal(start_server, tmp_path, vllm, monkeypa
         assert vllm.hung_count == 1
         vllm.is_released.set()
         wait_until(lambda: poll_and_list_adapters() == ["parallax@20"])
+
+
+@pytest.mark.parametrize("ends_after_list", [False, True])
+def test_vllm_advances_although_each_load_outlasts_the_retention(
+    start_server, tmp_path, vllm, monkeypatch, ends_after_list
+):
+    server, engine = start_server(), VllmServer(vllm.url, "vllm-key", tmp_path)
+    loads, start_call, list_loaded_steps = [], vllm_module.start_call, engine.list_steps
+
+    def defer_load(call):
+        if "load_lora_adapter" not in call.args:
+            return start_call(call)
+        loads.append((future := Future(), call))
+        return future
+
+    def finish_load():
+        future, call = loads.pop()
+        future.set_result(call())
+
+    def list_and_finish_load():
+        steps = list_loaded_steps()
+        finish_load()
+        return steps
+
+    def deliver_step(step):
+        publish_versions(server.backend, step)
+        with pytest.raises(ParallaxError, match="has not answered /v1/load_lora_adapter"):
+            poll_sites(follower)
+
+    with open_follower(Client(server.url), tmp_path, 1, vllm=engine) as follower:
+        poll_sites(follower)
+        monkeypatch.setattr(vllm_module, "start_call", defer_load)
+        monkeypatch.setattr(
+            vllm_module, "wait", lambda futures, _: wait(set(futures) - dict(loads).keys(), 60)
+        )
+        deliver_step(20)
+        for step in (20, 40, 60):
+            deliver_step(step + 10)
+            assert list_steps(tmp_path) == [max(step - 20, 10), step, step + 10]
+            with monkeypatch.context() as patch:
+                if ends_after_list:
+                    patch.setattr(engine, "list_steps", list_and_finish_load)
+                else:
+                    finish_load()
+                deliver_step(step + 20)
+            deliver_step(step + 20)
+            assert list(vllm.adapters) == [f"parallax@{step}"]
+            assert list_steps(tmp_path) == [step, step + 20]
+
+
+def test_loaded_version_keeps_its_directory_while_the_list_hangs(
+    start_server, tmp_path, vllm, monkeypatch
+):
+    server, engine = start_server(), VllmServer(vllm.url, "vllm-key", tmp_path)
+    with open_follower(Client(server.url), tmp_path, 1, vllm=engine) as follower:
+        poll_sites(follower)
+        monkeypatch.setattr(vllm_module, "RESPONSE_TIMEOUT_S", 0)
+        vllm.hung_path = "/v1/models"
+        publish_versions(server.backend, 20, 30)
+        with pytest.raises(ParallaxError, match="has not answered /v1/models"):
+            poll_sites(follower)
+        vllm.is_released.set()
+    assert list_steps(tmp_path) == [10, 30]
 
 
 def test_withdrawn_version_is_removed_before_the_next_download(start_server, tmp_path):

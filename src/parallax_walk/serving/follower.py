@@ -121,14 +121,13 @@ class Follower:
             self._reported_steps.add(step)
             if self._report_withdrawal is not None:
                 self._report_withdrawal(step)
-        loaded_steps: set[int] = set()
         try:
             if self._vllm is not None and last_step >= 0:
-                loaded_steps = self._vllm.list_steps()
-                self._update_vllm(self._vllm, loaded_steps, kept_steps)
+                self._update_vllm(self._vllm, kept_steps)
         finally:
-            # vLLM reads an adapter again after it has evicted it from its cache.
-            needed_steps = kept_steps | (loaded_steps - self._withdrawn_steps)
+            # vLLM reads an adapter during a load, and again after it has evicted it from its cache.
+            used_steps = set() if self._vllm is None else self._vllm.used_steps
+            needed_steps = kept_steps | (used_steps - self._withdrawn_steps)
             obsolete_steps = state.created_steps - needed_steps
             _apply_to_each(self._delete_version, sorted(obsolete_steps))
 
@@ -246,8 +245,8 @@ class Follower:
             for step, start_time in self._pending_times.items()
         )
 
-    def _update_vllm(self, vllm: VllmServer, loaded_steps: set[int], kept_steps: set[int]) -> None:
-        last_step = self._state.last_step
+    def _update_vllm(self, vllm: VllmServer, kept_steps: set[int]) -> None:
+        last_step, loaded_steps = self._state.last_step, vllm.list_steps()
 
         def unload_step(step: int) -> None:
             vllm.unload_step(step)
@@ -259,10 +258,11 @@ class Follower:
                 loaded_steps.add(last_step)
 
         def unload_old_steps() -> None:
-            # If the newest step does not load, the earlier ones go on serving.
-            if last_step in loaded_steps or not kept_steps:
-                old_steps = loaded_steps - kept_steps - self._withdrawn_steps
-                _apply_to_each(unload_step, sorted(s for s in old_steps if s <= last_step))
+            steps = sorted(s for s in loaded_steps - self._withdrawn_steps if s <= last_step)
+            if kept_steps and last_step not in loaded_steps:
+                # Until the newest step is loaded, the last `kept_count` others go on serving.
+                del steps[-self._kept_count :]
+            _apply_to_each(unload_step, [step for step in steps if step not in kept_steps])
 
         withdrawn_steps = sorted(loaded_steps & self._withdrawn_steps)
         actions = [partial(unload_step, step) for step in withdrawn_steps]
