@@ -257,6 +257,23 @@ def test_directory_that_an_export_has_returned_is_kept(start_server, tmp_path):
     assert list_steps(tmp_path) == [10, 30]
 
 
+@pytest.mark.parametrize("kept_count", [1, 9])
+def test_withdrawal_removes_a_directory_that_an_export_has_returned(
+    start_server, tmp_path, kept_count
+):
+    server = start_server()
+    with open_follower(Client(server.url), tmp_path, kept_count) as follower:
+        poll_sites(follower)
+        Client(server.url).export_version(tmp_path, 10)
+        publish_versions(server.backend, 20)
+        poll_sites(follower)
+    assert list_steps(tmp_path) == [10, 20]
+    withdraw_version(server.backend, 10)
+    with open_follower(Client(server.url), tmp_path, kept_count) as follower:
+        poll_sites(follower)
+    assert list_steps(tmp_path) == [20]
+
+
 def test_withdrawal_is_applied_although_another_run_ends_the_follower(start_server, tmp_path):
     server = start_server(backend := TwoRunBackend(MODEL))
     del backend.weights[20]

@@ -88,7 +88,7 @@ def lock_export_marker(directory: Path) -> Iterator[Path]:
 
 
 def protect_from_follower(directory: Path) -> None:
-    """A follower that has created `directory`, or is about to, then leaves it to the user."""
+    """A follower that has created `directory`, or is about to, keeps it until its withdrawal."""
     if os.name == "posix" and (directory.parent / WORK_DIRECTORY_NAME).is_dir():
         with lock_export_marker(directory) as marker:
             replace_file(marker, b"")

@@ -292,7 +292,10 @@ class Follower:
             return
         shutil.rmtree(self._staging, ignore_errors=True)
         with lock_export_marker(path) as marker:
-            if path.exists() and not marker.exists():
+            if path.exists():
+                if marker.exists() and step not in self._withdrawn_steps:
+                    # It stays in `created_steps`, so that a later withdrawal removes it.
+                    return
                 path.rename(self._staging)
         shutil.rmtree(self._staging, ignore_errors=True)
         self._state.created_steps.remove(step)
