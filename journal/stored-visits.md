@@ -31,8 +31,8 @@ On four real nodes with visits of 4 s, a stop 0.5 s into a visit took 4.7 s inst
 
 ## What is still dropped
 
-A visit that is killed while it computes has no result. Without lookahead, SIGTERM still abandons the holder's visit, because the whole walk would wait for it.
+A visit that is killed while it computes has no result. Without lookahead, a stopping holder [finishes its visit](bugs/stop-abandoned-the-holders-visit.md).
 And a result is dropped if the walk makes twice the bound on the wait in updates during the stop. That takes seconds in a fast walk, and over an hour in a paced one.
 
-Two of these losses are expected failures: the holder's in `tests/simulator/test_stopped_holder.py`, and an import that erases nothing in `tests/node/test_visit_file.py`.
-The second contradicts the test beside it, which requires the drop to be independent of the notes. A fix needs a way to keep both.
+An import that erases nothing is an expected failure in `tests/node/test_visit_file.py`.
+It contradicts the test beside it, which requires the drop to be independent of the notes. A fix needs a way to keep both.

@@ -24,7 +24,7 @@ def test_drain_outlasts_its_timeout_during_a_handoff(
     site.weights.get_stall_timeout_s.return_value = stall_timeout_s
 
     async def run_scenario():
-        task = asyncio.create_task(main._drain_site(site, links, Mock(awaits_early_result=False)))
+        task = asyncio.create_task(main._drain_site(site, links, Mock(awaits_result=False)))
         done, _ = await asyncio.wait([task], timeout=0.3)
         assert not done
         site.is_handing_off = links.has_queued_frames.return_value = False

@@ -186,11 +186,11 @@ def test_resumed_result_is_checked_like_any_other(cause):
 def test_stop_waits_for_a_charged_visit_and_forfeits_nothing():
     simulation, events = create_simulation()
     host, disk = simulation.hosts[0], simulation.machines[0].disk
-    assert simulation.loop.run_until(lambda: host.budget_backup.awaits_early_result, 30)
+    assert simulation.loop.run_until(lambda: host.budget_backup.awaits_result, 30)
     # The walk then stays within the bound on the result's age.
     simulation.get_visit_s = lambda site: 5.0
     host.engine.drain()
-    assert simulation.loop.run_until(lambda: not host.budget_backup.awaits_early_result, 30)
+    assert simulation.loop.run_until(lambda: not host.budget_backup.awaits_result, 30)
     assert disk.stored_visit is not None
     simulation.loop.run_for(1)
     spent_cost = get_spent_cost(simulation, 0)
@@ -205,7 +205,7 @@ def test_stop_waits_for_a_charged_visit_and_forfeits_nothing():
 def test_simulated_stop_waits_for_a_result_as_long_as_a_node(monkeypatch):
     walk = WalkSettings(visit_deadline_s=2.0)
     simulation = ScriptedSimulation(3, lookahead_depth=2, walk=walk)
-    monkeypatch.setattr(BudgetBackup, "awaits_early_result", True)
+    monkeypatch.setattr(BudgetBackup, "awaits_result", True)
     FaultInjector(simulation).fire_fault(SimulatedFault(0.0, "terminate", "holder", 1.0), 0)
     host = simulation.hosts[0]
     simulation.loop.run_for(walk.visit_deadline_s + VISIT_MARGIN_S)

@@ -183,6 +183,10 @@ class SiteEngine:
         return is_involved and has_successor and has_quorum(chain.anchor, voters)
 
     @property
+    def has_committable_private_visit(self) -> bool:
+        return self._holder.has_committable_private_visit
+
+    @property
     def is_drained(self) -> bool:
         """Whether the process can stop without causing a regeneration or weakening a quorum."""
         is_acceptor = self.context.voter in self.replica.latest.chain.get_voters()

@@ -67,6 +67,7 @@ class BudgetBackup:
         if consent is not None:
             consent.budget_read_error = f"{budget.path} or a copy has not responded yet"
         self._budget = budget
+        self._site = site
         self._context = site.context
         self._replica = site.replica
         self._reservations = site.reservations
@@ -134,16 +135,21 @@ class BudgetBackup:
         return self._result is None or not self._result.needs_declaration
 
     @property
-    def awaits_early_result(self) -> bool:
-        """Whether a stop should wait for a charged visit, whose result the next process can use."""
+    def awaits_result(self) -> bool:
+        """Whether a stop should wait for a charged visit.
+
+        The holder commits the result of its visit, and the next process that of an early one.
+        """
         context = self._context
+        if self._site.has_committable_private_visit:
+            return True
         if self._is_closed or not (self.is_visit_running and context.has_early_visit):
             return False
         return not self._reservations.is_result_waiting or context.can_witness(self._replica.anchor)
 
     @property
-    def early_result_timeout_s(self) -> float:
-        """The longest time for which `awaits_early_result` delays a stop."""
+    def result_timeout_s(self) -> float:
+        """The longest time for which `awaits_result` delays a stop."""
         return self.manifest.walk.visit_deadline_s + timeouts.VISIT_MARGIN_S
 
     def get_status(self) -> BudgetStatus | None:
@@ -259,7 +265,7 @@ class BudgetBackup:
 
     def _poll_reservation(self) -> None:
         reading = self._read_reservation()
-        is_closed = self._context.is_draining and not self.awaits_early_result
+        is_closed = self._context.is_draining and not self.awaits_result
         if (reading, is_closed) != (self._reading, self._is_closed):
             self._reading, self._is_closed = reading, is_closed
             self.request_exchange()

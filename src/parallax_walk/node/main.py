@@ -202,9 +202,9 @@ def _close_host(host: AsyncioHost) -> None:
 
 async def _drain_site(site: SiteEngine, links: LinkLayer, backup: BudgetBackup) -> None:
     site.drain()
-    if backup.awaits_early_result:
+    if backup.awaits_result:
         with suppress(TimeoutError):
-            await wait_until(lambda: not backup.awaits_early_result, backup.early_result_timeout_s)
+            await wait_until(lambda: not backup.awaits_result, backup.result_timeout_s)
         site.request_poll()
     await asyncio.sleep(ANNOUNCEMENT_DELAY_S)
     active_at = time.monotonic()

@@ -67,10 +67,18 @@ class HolderRole:
         """Whether the token has just arrived, and the visit for its turn has ended."""
         return self._lookahead.has_result and holder.can_take_token(self._replica.state)
 
+    @property
+    def has_committable_private_visit(self) -> bool:
+        """Whether a stop should finish the running visit, whose charge would otherwise be lost."""
+        has_visit = self._turn is not None and self._turn.has_private_visit
+        return has_visit and self._context.can_witness(self._replica.anchor)
+
     def poll(self) -> None:
         replica, now = self._replica, self._context.get_time()
         if self._turn is not None and not holder.has_token(replica.state):
             self._drop_token(self._turn, "superseded")
+        if self._context.is_draining:
+            self.skip_visit()
         if replica.environment.can_write:
             self._writable_at = now
         if holder.can_take_token(replica.state):
@@ -108,8 +116,8 @@ class HolderRole:
         turn.log_early_visit()
 
     def skip_visit(self) -> None:
-        """Abandon a running visit and hand the token on."""
-        if self._turn is not None:
+        """Abandon a running visit and hand the token on, unless that would waste budget."""
+        if self._turn is not None and not self.has_committable_private_visit:
             self._turn.skip_visit()
 
     def _start_turn(self) -> None:

@@ -115,6 +115,11 @@ class Turn:
     def is_idle(self) -> bool:
         return self._outcome is None and not self._is_working
 
+    @property
+    def has_private_visit(self) -> bool:
+        """Whether a visit that spends privacy budget is running on the token's weights."""
+        return self._job is not None and self._visit_settings.privacy.enabled
+
     def choose_work(self, chain: Chain) -> None:
         """Start what is due, while the turn is idle. `chain` ends in the parent."""
         context, parent, self._chain = self._context, self.parent, chain

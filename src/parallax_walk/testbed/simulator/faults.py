@@ -209,13 +209,13 @@ class FaultInjector:
         if not self._is_ended:
             host = self._simulation.hosts[site]
             host.engine.drain()
-            deadline = self._loop.now + host.budget_backup.early_result_timeout_s
-            self._wait_for_early_result(site, deadline, is_reboot)
+            deadline = self._loop.now + host.budget_backup.result_timeout_s
+            self._wait_for_result(site, deadline, is_reboot)
 
-    def _wait_for_early_result(self, site: int, deadline: float, is_reboot: bool) -> None:
+    def _wait_for_result(self, site: int, deadline: float, is_reboot: bool) -> None:
         host = self._simulation.hosts[site]
-        if host.budget_backup.awaits_early_result and self._loop.now <= deadline:
-            self._loop.call_later(0.1, host, self._wait_for_early_result, site, deadline, is_reboot)
+        if host.budget_backup.awaits_result and self._loop.now <= deadline:
+            self._loop.call_later(0.1, host, self._wait_for_result, site, deadline, is_reboot)
         else:
             self._restart_when_drained(site, self._loop.now + DRAIN_TIMEOUT_S, is_reboot)
 
