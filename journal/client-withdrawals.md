@@ -46,7 +46,31 @@ A read with `min_step` must be answered by a site that is cut off. Take two hist
 and must answer in the one without it, so it answers in both. A lease would bound the time, but only by refusing those reads in every partition, which breaks that promise.
 A read without `min_step` asks a quorum, and a client with a second URL learns of the withdrawal there. `test_cut_off_withdrawal.py` stays an expected failure.
 
-`withdraw --replace` gives a mistyped step back at the sites, and not in a client that has stored it. A list without that step is also what a cut-off site sends, so no list may end a withdrawal.
+The argument needs only that the site's inputs are equal, so it also covers these:
+
+| Idea | Why it fails |
+|---|---|
+| The authority announces a withdrawal first, and signs it later | The partition can start before the announcement |
+| The site refuses only while it reaches no majority, or only after some time | It then refuses in the history without a withdrawal too |
+| The client asks without `min_step` first, or sends its highest manifest serial | The first is refused in both histories, and the fallback answers in both. The second helps only a client that has reached an informed site, which already refuses the version |
+| A withdrawal counts only once every site has it | One absent site would keep the version in service everywhere. `push` names the sites that lack it |
+
+## A mistyped step stays withdrawn in a client
+
+`withdraw --replace` gives a mistyped step back at the sites, and not in a client that has stored it. It takes a step that `push` cannot check, or `--force`.
+The client then refuses one good version, and returns nothing wrong. These rules for ending a withdrawal were considered, and none was built:
+
+| The client forgets the step if a site | Counterexample |
+|---|---|
+| Lists it as served | A cut-off site does |
+| Lists it, and withdraws the same hash at another step | The authority withdraws step 10, and then step 20 with the hash of step 10 pasted by mistake. A site that has only the first order sends exactly the corrected list |
+| Does so under a higher manifest serial | Two copies of the authority's directory sign [two histories](manifest-lineage.md), and the cut-off site can have the longer one |
+| Does so under a manifest that descends from the reporting one | A site that has not yet learned that an import [has the withdrawn values](weights-identity.md) lists it under any later manifest |
+| Shows a descendant that has dropped the very order from which the entry came | None known |
+
+So a fix can exist, but only the last one. A site also withdraws the values at the mistyped step, under all their hashes, and the client and the follower derive further steps and hashes from those.
+Each entry would need its order and its manifest: in the site's resolution of orders, the list, the 410, the client's store and the follower's state. Entries from sites of 0.6.0 would stay final.
+A fault in any of these places serves withdrawn weights, to spare a refusal, so withdrawals stay final. `test_list_that_looks_like_a_replacement_ends_no_withdrawal` holds the first three counterexamples.
 
 ## Tests
 

@@ -162,6 +162,23 @@ def test_withdrawn_import_of_the_base_model_leaves_the_base_model(start_server, 
     assert client.export_version(tmp_path, 0).is_dir() and client.complete("a", step=0).step == 0
 
 
+@pytest.mark.parametrize("serial_offset", [-1, 0, 1])
+def test_list_that_looks_like_a_replacement_ends_no_withdrawal(start_server, serial_offset):
+    """Step 20 is withdrawn with the hash of step 10. Another history can have any serial."""
+    informed, cut_off = start_server(FakeBackend([10, 30])), start_server(FakeBackend([10, 20, 30]))
+    for server in (informed, cut_off):
+        withdraw_version(server.backend, 10)
+    manifest = cut_off.backend.manifest
+    (order,) = manifest.withdrawn_versions
+    orders = (order, replace(order, step=20))
+    informed.backend.manifest = replace(manifest, serial=5, withdrawn_versions=orders)
+    cut_off.backend.manifest = replace(manifest, serial=5 + serial_offset)
+    for server in (informed, cut_off):
+        assert [item.step for item in Client(server.url).list_versions()] == [30]
+    with pytest.raises(ParallaxError, match="withdrawn the version at step 20"):
+        Client(cut_off.url, retry_timeout_s=0).complete("a", step=20)
+
+
 @expect_failure("a list without the step is also what a cut-off site sends")
 def test_client_accepts_a_mistyped_step_again_after_its_replacement(start_server):
     server = start_server(backend := FakeBackend([10, 20, 30]))
