@@ -17,7 +17,11 @@ from parallax_walk.testbed.simulator.large_schedule import draw_large_schedule, 
 from parallax_walk.testbed.simulator.log_loss import wait_for_backups
 from parallax_walk.testbed.simulator.runner import run_schedule
 from parallax_walk.testbed.simulator.schedule import RESOURCE_KINDS
-from tests.simulator.known_violations import check_known_bug, expect_failure
+from tests.simulator.known_violations import (
+    check_known_bug,
+    check_known_bug_with_seeds,
+    expect_failure,
+)
 from tests.simulator.scripted import ScriptedSimulation
 
 SITE_COUNT = 21
@@ -187,3 +191,15 @@ def test_recovery_keeps_the_saves_of_every_receiver_of_a_round():
     saved = sorted(simulation.checker.saved.values(), key=lambda record: record.step)
     record = [x for x in saved[:-1] if x.next_holder.site in list_backup_sites(simulation)][-1]
     check_known_bug(recover_with_one_disk(simulation, record, record.next_holder.site))
+
+
+def recover_with_newest_receiver(seed):
+    simulation = create_simulation(seed)
+    saved = simulation.checker.saved.values()
+    record = [x for x in saved if x.next_holder.site in list_backup_sites(simulation)][-1]
+    return recover_with_one_disk(simulation, record, record.next_holder.site)
+
+
+@expect_failure("above 16 members the snapshot of a round need not go to its last receiver")
+def test_recovery_keeps_the_newest_save_outside_the_log_on_its_receivers_disk():
+    check_known_bug_with_seeds(recover_with_newest_receiver, 1, max_count=12)
