@@ -28,8 +28,6 @@ def start_long_visit(site_count):
     simulation = ScriptedSimulation(site_count, lookahead_depth=0)
     get_visit_s = simulation.get_visit_s
     simulation.get_visit_s = lambda site: get_visit_s(site) if site else LONG_VISIT_S
-    # The timeout for a hung trainer would end a first visit of this length.
-    simulation.hosts[0].trainer.kill_worker = lambda cause: None
     return simulation, wait_for_charge(simulation)
 
 

@@ -157,3 +157,31 @@ threading.Thread(target=echo_bytes).start()
     ) as process:
         reason = asyncio.run(load_watchdog.wait_for_load_failure(lambda: process.pid))
     assert "did not finish loading" in reason
+
+
+@pytest.mark.parametrize(
+    ("cpu_share", "initial_cpu_s", "sleep_s", "expected_s"),
+    [(0, 1, 0, 65), (0, 1, 100, 165), (0.002, 1, 0, None), (0, 0, 0, None)],
+    ids=["stopped", "padded", "slow", "unreadable"],
+)
+def test_visit_fails_early_only_without_cpu_time(
+    monkeypatch, cpu_share, initial_cpu_s, sleep_s, expected_s
+):
+    elapsed_s, failed_at = 0, None
+
+    async def advance_time(duration_s):
+        nonlocal elapsed_s
+        elapsed_s += duration_s
+        if elapsed_s > 2000:
+            raise TimeoutError
+
+    def read_cpu_seconds(_):
+        return initial_cpu_s + cpu_share * elapsed_s
+
+    fake_asyncio = SimpleNamespace(sleep=advance_time, to_thread=asyncio.to_thread)
+    monkeypatch.setattr(load_watchdog, "asyncio", fake_asyncio)
+    monkeypatch.setattr(load_watchdog, "_read_cpu_seconds", read_cpu_seconds)
+    with contextlib.suppress(TimeoutError):
+        asyncio.run(load_watchdog.wait_for_visit_failure(lambda: None, sleep_s))
+        failed_at = elapsed_s
+    assert failed_at == expected_s

@@ -27,7 +27,7 @@ from parallax_walk.errors import WorkerError
 from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.training.replay import evaluate_loss, replay_visit
 from parallax_walk.waiting import wait_until
-from parallax_walk.workers import trainer_client, visit_runner
+from parallax_walk.workers import load_watchdog, trainer_client, visit_runner
 from parallax_walk.workers.priority import EARLY_VISIT_NICENESS
 from tests.admin.consortia import run_command
 from tests.workers.worker_setup import (
@@ -211,18 +211,19 @@ def test_dead_or_hung_worker_fails_the_visit_and_is_replaced(fork_server, monkey
     asyncio.run(run())
 
 
-def test_killed_worker_fails_its_visit_before_the_deadline_and_is_replaced(fork_server):
+def test_stopped_worker_fails_its_visit_before_the_deadline_and_is_replaced(
+    fork_server, monkeypatch
+):
     async def run():
         async with start_trainer(fork_server.create_config()) as trainer:
             await fork_server.wait_for_worker_count(0)
             await train_and_replay(trainer, INITIAL_WEIGHTS)
             (worker,) = fork_server.list_workers()
-            trainer.kill_worker("no visit is running")
-            assert trainer.is_ready
             worker.suspend()
-            asyncio.get_running_loop().call_later(0.1, trainer.kill_worker, "it has hung")
-            with pytest.raises(WorkerError, match="it has hung"):
-                await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, 1000)
+            with monkeypatch.context() as patch, pytest.raises(WorkerError, match="no CPU time"):
+                patch.setattr(load_watchdog, "CHECK_INTERVAL_S", 0.05)
+                patch.setattr(load_watchdog, "STALL_TIMEOUT_S", 0.2)
+                await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, TIMEOUT_S)
             await wait_until(lambda: trainer.is_ready and not worker.is_running())
             await train_and_replay(trainer, INITIAL_WEIGHTS)
 

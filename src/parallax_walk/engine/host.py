@@ -89,9 +89,6 @@ class Trainer(Protocol):
         The update will be added to weights that are up to `age` updates newer.
         """
 
-    def kill_worker(self, cause: str) -> None:
-        """Replace the worker if it is running a visit, which then fails with `cause`."""
-
     def store_visit(self, stored: StoredVisit, result: TrainedUpdate) -> None:
         """Keep the newest visit's charged `result` for the next process, until a visit starts."""
 

@@ -248,9 +248,6 @@ class WorkerTrainer:
         else:
             send_visit(finish_visit, report_deltas)
 
-    def kill_worker(self, cause: str) -> None:
-        self._client.kill_worker(cause)
-
     def store_visit(self, stored: StoredVisit, result: TrainedUpdate) -> None:
         get_notes_state = partial(self._removal_monitor.notes_state.result, VISIT_FILE_TIMEOUT_S)
         self._visit_file.store_visit(stored, result, get_notes_state)

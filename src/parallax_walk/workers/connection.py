@@ -15,7 +15,7 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import WorkerError
 from parallax_walk.syscalls import create_memory_file, open_process, signal_process
 from parallax_walk.workers.hung_workers import kill_connected_worker
-from parallax_walk.workers.load_watchdog import wait_for_load_failure
+from parallax_walk.workers.load_watchdog import wait_for_load_failure, wait_for_visit_failure
 from parallax_walk.workers.messages import (
     OTHER_BYTE,
     TRAINER_BYTE,
@@ -122,6 +122,11 @@ class WorkerConnection:
             with contextlib.suppress(ProcessLookupError, PermissionError):
                 signal_process(self._process_descriptor, signal.SIGKILL)
         self._resources.close()
+
+    async def watch_visit(self, sleep_s: float) -> None:
+        """Fail once the worker stops computing for longer than `sleep_s` and a stall timeout."""
+        reason = await wait_for_visit_failure(lambda: self._process_id, sleep_s)
+        self.fail(f"the {self._role} worker {reason}, and was killed; check its disks and its GPU")
 
     async def _watch_loading(self) -> None:
         reason = await wait_for_load_failure(lambda: self._process_id)

@@ -1,13 +1,14 @@
-"""Detects a worker that hangs while it loads. A download may take hours, but it wakes a thread."""
+"""Detects a worker that hangs in a load or a visit. A long download still wakes a thread."""
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 
 import psutil
 
 CHECK_INTERVAL_S = 5.0
-# A loading worker has hung if it uses less than `MIN_CPU_S` in this time, and its threads wake
+# A worker has hung if it uses less than `MIN_CPU_S` in this time, and its threads wake
 # fewer than `MIN_WAKEUP_COUNT` times. A progress bar's timer wakes one every 10 s.
 STALL_TIMEOUT_S = 60.0
 MIN_CPU_S = 0.05
@@ -16,10 +17,31 @@ LOAD_TIMEOUT_S = 12 * 3600.0
 
 
 async def wait_for_load_failure(get_process_id: Callable[[], int | None]) -> str:
-    """Return the reason to kill the worker. Time is counted in checks, so a host's pause is not."""
+    """Return the reason to kill the worker."""
+    if await _wait_for_stall(get_process_id, STALL_TIMEOUT_S, LOAD_TIMEOUT_S):
+        return f"made no progress for {STALL_TIMEOUT_S:g} s while loading"
+    return f"did not finish loading in {LOAD_TIMEOUT_S:g} s"
+
+
+async def wait_for_visit_failure(get_process_id: Callable[[], int | None], sleep_s: float) -> str:
+    """Return the reason to kill a worker whose visit may sleep for `sleep_s`.
+
+    This never returns for a worker whose CPU time cannot be read.
+    """
+    timeout_s = STALL_TIMEOUT_S + sleep_s
+    while True:
+        await _wait_for_stall(get_process_id, timeout_s, math.inf)
+        if await asyncio.to_thread(_read_cpu_seconds, get_process_id()):
+            return f"used no CPU time for {timeout_s:g} s of a visit"
+
+
+async def _wait_for_stall(
+    get_process_id: Callable[[], int | None], stall_timeout_s: float, timeout_s: float
+) -> bool:
+    """Return False after `timeout_s`. Time is counted in checks, so a host's pause is not."""
     progress_cpu_s = stalled_s = elapsed_s = 0.0
     progress_wakeup_count = 0
-    while elapsed_s < LOAD_TIMEOUT_S:
+    while elapsed_s < timeout_s:
         await asyncio.sleep(CHECK_INTERVAL_S)
         elapsed_s += CHECK_INTERVAL_S
         stalled_s += CHECK_INTERVAL_S
@@ -29,9 +51,9 @@ async def wait_for_load_failure(get_process_id: Callable[[], int | None]) -> str
         has_woken = abs(wakeup_count - progress_wakeup_count) >= MIN_WAKEUP_COUNT
         if has_woken or cpu_s >= progress_cpu_s + MIN_CPU_S:
             progress_cpu_s, progress_wakeup_count, stalled_s = cpu_s, wakeup_count, 0.0
-        elif stalled_s >= STALL_TIMEOUT_S:
-            return f"made no progress for {STALL_TIMEOUT_S:g} s while loading"
-    return f"did not finish loading in {LOAD_TIMEOUT_S:g} s"
+        elif stalled_s >= stall_timeout_s:
+            return True
+    return False
 
 
 def _count_wakeups(process_id: int | None) -> int:

@@ -61,6 +61,7 @@ class TrainerClient:
         self._prepared: Prepare | None = None
         self._callback: VisitCallback | None = None
         self._watchdog: asyncio.TimerHandle | None = None
+        self._stall_watchdog: asyncio.Task[None] | None = None
         # The watchdog of the oldest cancelled visit, until the worker shows that it has not hung.
         self._cancelled_watchdog: asyncio.TimerHandle | None = None
         self._held_out_loss: float | None = None
@@ -167,11 +168,8 @@ class TrainerClient:
                 "if this repeats, raise walk.visit_deadline_s, or lower training.batch_size or "
                 "training.sequence_length",
             )
-
-    def kill_worker(self, cause: str) -> None:
-        """Replace the worker if it is running a visit, which then fails with `cause`."""
-        if self._runner is not None and self._callback is not None:
-            self._runner.connection.fail(cause)
+            sleep_s = self._config.worker.min_visit_s
+            self._stall_watchdog = loop.create_task(runner.connection.watch_visit(sleep_s))
 
     def cancel_visit(self) -> None:
         if self._runner is not None and self._callback is not None:
@@ -287,11 +285,17 @@ class TrainerClient:
 
     def _finish_visit(self, result: TrainedUpdate | ParallaxError) -> None:
         callback, self._callback = self._callback, None
+        self._stop_stall_watchdog()
         if self._watchdog is not None:
             self._watchdog.cancel()
         if callback is not None:
             callback(result)
         self._schedule_release(self._prepared_timeout_s if self._prepared else IDLE_TIMEOUT_S)
+
+    def _stop_stall_watchdog(self) -> None:
+        if self._stall_watchdog is not None:
+            self._stall_watchdog.cancel()
+            self._stall_watchdog = None
 
     def _stop_cancelled_watchdog(self) -> None:
         if self._cancelled_watchdog is not None:
@@ -365,6 +369,7 @@ class TrainerClient:
         if self._runner is not None:
             self._runner.connection.close()
         self._runner = self._prepared = None
+        self._stop_stall_watchdog()
         self._stop_cancelled_watchdog()
         if self._watchdog is not None:
             self._watchdog.cancel()

@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-from parallax_walk.engine.visits.hang_timeout import HangTimeout
-
 # The exclusion doubles with each fault, within this range.
 MIN_FAULT_EXCLUSION_S, MAX_FAULT_EXCLUSION_S = 60.0, 3600.0
 # It starts over after this many consecutive successful visits.
@@ -14,7 +12,6 @@ class VisitBackoff:
     def __init__(self, get_time: Callable[[], float]) -> None:
         self._get_time = get_time
         self._success_count = 0
-        self.hang_timeout = HangTimeout()
         # The last result that no healthy machine can give, until a visit succeeds.
         self.fault: str | None = None
         self._fault_at, self._exclusion_s = float("-inf"), 0.0

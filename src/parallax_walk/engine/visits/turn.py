@@ -46,10 +46,6 @@ PLANNING_DELAY_S = 0.002
 # A visit that holds the token ends this long after its deadline, plus its wait for witnesses.
 # That is just after the trainer would have killed its worker.
 HELD_VISIT_MARGIN_S = 2.2
-HANG_MESSAGE = (
-    "the trainer worker was killed after {:.0f} s, which is far longer than other "
-    "visits took; the next visit gets twice that time, up to walk.visit_deadline_s"
-)
 MISSING_WEIGHTS_MESSAGE = "the weights did not arrive"
 
 
@@ -102,7 +98,7 @@ class Turn:
         self._meter = AgreementMeter(context, self.parent, weights)
         self._job: UpdateJob | None = None
         self._job_started_at = self._version_available_at = self.received_at
-        self._has_version_timed_out = self._has_hung = False
+        self._has_version_timed_out = False
         self._visit_settings = context.manifest.training
         self._early_turn = EarlyTurn(
             context, lookahead, self._schedule, self._parent_time, self._get_parent_weights
@@ -160,8 +156,6 @@ class Turn:
         elif self._job is not None and is_overdue(self._context, self._job_started_at, margin_s):
             self._cancel_job()
             self._finish_job(None, WorkerError(OVERDUE_MESSAGE))
-        elif self._job is not None and not self._has_hung:
-            self._detect_hang()
 
     def skip_visit(self) -> None:
         """Abandon a running visit."""
@@ -208,17 +202,6 @@ class Turn:
         elif outcome.visit is not None and outcome.visit.ancestor is not None:
             self._lookahead.release_visit(entry.record)
         return Handoff(entry, walk.route, outcome.update)
-
-    def _detect_hang(self) -> None:
-        context, timeout = self._context, self._context.visit_backoff.hang_timeout
-        timeout_s = timeout.get_timeout_s(
-            self._visit_settings, self.parent, self._schedule.turnaround_s
-        )
-        elapsed_s = context.get_time() - self._job_started_at - self.delays.excused_s
-        if timeout_s < elapsed_s < context.manifest.walk.visit_deadline_s:
-            self._has_hung = True
-            timeout.record_expiry(timeout_s)
-            context.host.trainer.kill_worker(HANG_MESSAGE.format(timeout_s))
 
     def _choose_idle_work(self, chain: Chain, is_record_due: bool = False) -> None:
         if is_record_due or self._builder.has_pending_change(chain):
@@ -300,9 +283,6 @@ class Turn:
         else:
             assert trained is not None
             self.delays.record_visit(duration_s, trained.visit.train_s)
-            self._context.visit_backoff.hang_timeout.record_visit(
-                self._visit_settings, duration_s - self.delays.excused_s
-            )
             self._meter.measure_update(trained.update)
             self._outcome = report_update(self._context, trained.visit, result, duration_s)
 

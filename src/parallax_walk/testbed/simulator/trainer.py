@@ -52,8 +52,6 @@ class SimulatedTrainer:
         self._loop = simulation.loop
         self._random = simulation.random
         self._visit_id = 0
-        # The id and the callback of the visit whose passes are running.
-        self._running: tuple[int, VisitCallback] | None = None
         self._stored_visit = host.store.stored_visit
         self._private_visit: PrivateVisit | None = None
         # The settings under which the budget was found to be spent.
@@ -150,13 +148,6 @@ class SimulatedTrainer:
         else:
             run_passes(callback, report_deltas)
 
-    def kill_worker(self, cause: str) -> None:
-        if self._running is not None and self._running[0] == self._visit_id:
-            (_, callback), self._running = self._running, None
-            self._ready_at = self._loop.now + TRAINER_RESTART_S
-            self._host.trainer_hung_until = min(self._host.trainer_hung_until, self._loop.now)
-            self._host.call_later(0, partial(callback, WorkerError(cause)))
-
     def store_visit(self, stored: StoredVisit, result: TrainedUpdate) -> None:
         self._host.store.write_visit((stored, result), self._loop.now)
 
@@ -211,12 +202,9 @@ class SimulatedTrainer:
         if is_hung:
             self._host.trainer_hung_until = self._loop.now + train_s / self._machine.clock_rate
 
-        self._running = visit_id, callback
-
         def finish_visit() -> None:
-            if visit_id != self._visit_id or self._running is None:
+            if visit_id != self._visit_id:
                 return
-            self._running = None
             if is_hung:
                 self._ready_at = self._loop.now + TRAINER_RESTART_S
                 callback(WorkerError("the trainer did not answer by visit_deadline_s"))
