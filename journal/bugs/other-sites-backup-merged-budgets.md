@@ -11,6 +11,6 @@ The store id cannot serve: the manifest has it only for the first acceptors, and
 
 **Cost.** One file write at the first start. A site that enrols under a new name needs an empty state directory.
 
-**What stays.** A backup from 0.6.0 or earlier names no site, so it is merged as before. It is an expected failure.
+**What stayed.** A backup from 0.6.0 or earlier has no such file. That was [fixed later](earlier-backups-show-their-site.md).
 
 **Test.** `tests/node/test_state_owner.py`.

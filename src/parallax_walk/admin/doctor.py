@@ -43,6 +43,7 @@ from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudge
 from parallax_walk.node.certificate_monitor import NEW_KEY_FIX, RENEWAL_FIX, CertificateMonitor
 from parallax_walk.node.consent import Consent, load_enrolment
 from parallax_walk.node.last_run_copies import list_last_run_paths, list_unavailable_copies
+from parallax_walk.node.site_identity import SiteIdentityError, check_site_identity
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.notes.withdrawals.restores import RESTORE_MESSAGE
 from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
@@ -98,6 +99,10 @@ def run_checks(config_file: Path) -> Iterator[Check]:
     """Yield the result of each check. One that depends on a failed check is not run."""
     try:
         config = load_node_config(config_file)
+        check_site_identity(config)
+    except SiteIdentityError as error:
+        yield Check("configuration", "failed", error.detail, error.fix)
+        return
     except ConfigurationError as error:
         yield Check("configuration", "failed", str(error), "correct the file")
         return

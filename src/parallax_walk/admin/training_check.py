@@ -11,13 +11,13 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import is_legacy_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.migrations.spending import may_have_unrecorded_period
+from parallax_walk.node.site_identity import check_site_identity
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.protocol.reservations import Guarantee
 from parallax_walk.storage.companion_files import get_companion_path
 from parallax_walk.storage.layout import has_legacy_state
 from parallax_walk.storage.ledger_reader import is_legacy_directory, read_value
 from parallax_walk.storage.state_directory import DATABASE_NAME
-from parallax_walk.storage.state_owner import check_state_owner
 from parallax_walk.training.contribution import (
     BudgetStatus,
     Contribution,
@@ -34,7 +34,7 @@ FILE_TIMEOUT_S = 10.0
 
 
 def open_site_budget(config: NodeConfig, manifest: Manifest) -> PrivacyBudget:
-    check_state_owner(Path(config.state_directory), config.site_id)
+    check_site_identity(config)
     return open_budget(add_budget_copies(config, manifest.genesis.hash).notes)
 
 

@@ -8,9 +8,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
-from parallax_walk.config.keys import get_common_name, load_private_key
+from parallax_walk.config.keys import load_private_key
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.manifest_certificates import load_site_chain
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.engine.compute_queue import ComputeQueue, Job, JobCallback
@@ -23,13 +22,13 @@ from parallax_walk.node.last_run_copies import (
     list_read_only_copies,
 )
 from parallax_walk.node.scheduler import Scheduler
+from parallax_walk.node.site_identity import check_site_identity, claim_state_directory
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.protocol.verification import verify_ed25519
 from parallax_walk.storage.layout import PENDING_RESTORE_KEY, RestoreEvidence
 from parallax_walk.storage.marker_files import MARKER_NAME
 from parallax_walk.storage.state_directory import DATABASE_NAME, StateDirectory
-from parallax_walk.storage.state_owner import check_state_owner, record_state_owner
 from parallax_walk.storage.store import Store
 from parallax_walk.threads import RetryingExecutor
 from parallax_walk.training.privacy.budget import PrivacyBudget
@@ -46,7 +45,7 @@ def open_store(config: NodeConfig, signed_manifest: bytes) -> StateDirectory:
     manifest = verify_manifest(signed_manifest, Path(config.ca_file).read_bytes())
     paths = list_last_run_paths(config, manifest.genesis.hash)
     directory = Path(config.state_directory)
-    check_state_owner(directory, config.site_id)
+    check_site_identity(config)
     # Enrolment creates the database, so a missing one was lost.
     is_database_lost = not os.path.exists(directory / DATABASE_NAME)
     if not os.path.exists(directory / MARKER_NAME):
@@ -64,10 +63,7 @@ def open_store(config: NodeConfig, signed_manifest: bytes) -> StateDirectory:
         raise
     if is_database_lost:
         store.write_batch({PENDING_RESTORE_KEY: RestoreEvidence.LOST_STATE.value}, ())
-    # A wrong `site_id` must not claim the directory. The node reports an unusable certificate.
-    with suppress(ParallaxError, OSError):
-        if get_common_name(load_site_chain(config.certificate_file).certificate) == config.site_id:
-            record_state_owner(directory, config.site_id)
+    claim_state_directory(config)
     return store
 
 

@@ -12,8 +12,11 @@ import msgspec
 from parallax_walk.adapter.codec import decode_weights
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.errors import CorruptDataError, StorageError
+from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.protocol.reservation_table import SiteEntry
+from parallax_walk.protocol.reservations import Reservation
 from parallax_walk.protocol.state import WitnessState
 from parallax_walk.storage import layout
 from parallax_walk.storage.state_directory import (
@@ -65,6 +68,21 @@ def read_manifests(state_directory: Path) -> list[bytes]:
     query = "SELECT value FROM state WHERE key LIKE ? ORDER BY key"
     rows = _run_query(state_directory, query, f"{layout.MANIFEST_HISTORY_PREFIX}%")
     return [value for (value,) in rows]
+
+
+def read_authored_proposal(state_directory: Path) -> Proposal | None:
+    value = read_value(state_directory, layout.AUTHORED_KEY)
+    if not value or value == msgspec.msgpack.encode(None):
+        return None
+    return layout.decode_stored(value, Proposal)
+
+
+def read_reservations(state_directory: Path) -> dict[str, Reservation]:
+    """Return the site's copy of the privacy reservations, by site id."""
+    query = "SELECT value FROM state WHERE key LIKE ?"
+    rows = _run_query(state_directory, query, f"{layout.RESERVATIONS_KEY}/%")
+    entries = (msgspec.msgpack.decode(value, type=tuple[str, SiteEntry]) for (value,) in rows)
+    return {site_id: entry.reservation for site_id, entry in entries if entry.reservation}
 
 
 def read_value(state_directory: Path, key: str) -> bytes | None:

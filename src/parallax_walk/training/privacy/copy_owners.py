@@ -32,7 +32,7 @@ def check_copy_owner(
         owners = []
     if owners[-1:] == [enrolment_id]:
         return
-    is_same_budget = not _list_runs(own).isdisjoint(_list_runs(copy))
+    is_same_budget = not own.get_run_ids().isdisjoint(copy.get_run_ids())
     # Two sites that an earlier release has merged share runs too.
     if enrolment_id in owners:
         is_same_budget &= own.run_id >= copy.run_id and copy.charges.items() <= own.charges.items()
@@ -44,9 +44,3 @@ def check_copy_owner(
         )
     if may_write:
         write_file(path, "".join(f"{item}\n" for item in (*owners, enrolment_id)).encode())
-
-
-def _list_runs(history: History) -> set[int]:
-    """Return the ids that are start times. The runs of earlier releases are 0 and 1 everywhere."""
-    charged_ids = (run_id for run_id, _ in history.charges)
-    return {history.run_id, history.verified_run_id, *charged_ids} - {0, 1}

@@ -206,6 +206,11 @@ class History(msgspec.Struct):
         """The position in the current consortium's token after the last charged step."""
         return max(0, self.data_position - self.position_offset)
 
+    def get_run_ids(self) -> set[int]:
+        """Return the ids that are start times. Runs of earlier releases are 0 and 1 everywhere."""
+        charged_ids = (run_id for run_id, _ in self.charges)
+        return {self.run_id, self.verified_run_id, *charged_ids} - {0, 1}
+
     def record_token_position(self, position: int) -> None:
         self.token_position = max(self.token_position, self.position_offset + position)
 
