@@ -24,5 +24,6 @@ only a commit advances. Three are immediate, because elections and manifests dis
 
 A factor of 2 would allow 24 visits in a year. The factor of 6 allows 8 in the first day and 12 in a year. A cap on the delay makes the cost linear again, so at first there was none.
 A site whose fault was repaired then [stayed out for months](bugs/uncommitted-visits-stopped-a-site-for-months.md), and the delay now ends at 6 hours.
+The tries at that interval are [probes, which cost nothing](bugs/retries-spent-a-whole-budget.md).
 
 The file is not synced. A power loss can forget one visit.

@@ -16,6 +16,7 @@ from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.training.privacy import attempts, visit
 from parallax_walk.training.privacy.budget import open_budget
 from parallax_walk.training.privacy.clipping import RowClipper
+from parallax_walk.training.privacy.step import PrivateSteps
 from parallax_walk.training.replay import load_model
 from parallax_walk.workers.messages import Failed, Train, Trained
 from parallax_walk.workers.trainer_worker import TrainerWorker
@@ -73,18 +74,55 @@ def test_only_the_first_of_many_failed_visits_is_charged(notes, monkeypatch, fau
     assert count_charges(notes) == expected_count + PRIVATE_SETTINGS.steps_per_visit
 
 
-def test_updates_that_are_never_committed_are_retried_four_times_a_day(tmp_path, monkeypatch):
-    clock, visit_times = Mock(), []
+def list_attempts(directory, monkeypatch, day_count, is_committed):
+    """Return the times of the charged visits and of the probes of a site that is always asked."""
+    clock, data_position, times = SimpleNamespace(), 0, {False: [], True: []}
     monkeypatch.setattr(attempts, "time", clock)
-    for now in range(0, 3 * DAY_S, 10):
-        clock.time = lambda now=now: now
-        with (
-            contextlib.suppress(attempts.UncommittedVisitsError),
-            attempts.record_attempt(tmp_path / "budget", 0),
-        ):
-            visit_times.append(now)
-    assert Counter(now // DAY_S for now in visit_times) == {0: 11, 1: 4, 2: 4}
-    assert max(later - earlier for earlier, later in pairwise(visit_times)) == 6 * 3600
+    now = 0
+    clock.time = lambda: now
+    while now < day_count * DAY_S:
+        try:
+            with attempts.record_attempt(directory / "budget", data_position) as attempt:
+                times[attempt.is_probe].append(now)
+                data_position += is_committed(now, attempt.is_probe)
+            now += 10
+        except attempts.UncommittedVisitsError as error:
+            now += error.remaining_s
+    return times[False], times[True]
+
+
+def test_updates_that_are_never_committed_cost_eight_visits_in_a_year(tmp_path, monkeypatch):
+    charges, probes = list_attempts(tmp_path, monkeypatch, 365, lambda *_: False)
+    assert len(charges) == 8 and probes[-1] > 364 * DAY_S
+    assert max(later - earlier for earlier, later in pairwise(charges + probes)) == 6 * 3600
+
+
+def test_repaired_site_trains_at_full_speed_within_six_hours(tmp_path, monkeypatch):
+    repaired_at = 7.7 * DAY_S
+    charges, probes = list_attempts(tmp_path, monkeypatch, 8, lambda now, _: now >= repaired_at)
+    assert sum(now >= repaired_at for now in probes) == 1
+    assert repaired_at < charges[8] <= repaired_at + 6 * 3600
+    assert {later - earlier for earlier, later in pairwise(charges[8:])} == {10}
+
+
+def test_fault_that_spares_probes_costs_one_visit_for_each(tmp_path, monkeypatch):
+    charges, _ = list_attempts(tmp_path, monkeypatch, 3, lambda _, is_probe: is_probe)
+    assert Counter(now // DAY_S for now in charges) == {0: 11, 1: 4, 2: 4}
+
+
+def test_probe_computes_no_gradient_of_notes_and_costs_nothing(notes, monkeypatch):
+    monkeypatch.setattr(attempts, "FIRST_DELAY_S", 1e-9)
+    monkeypatch.setattr(attempts, "MAX_CHARGED_COUNT", 1)
+    charged = train_in_new_worker(notes)
+    history = open_budget(notes).files.read_history()
+    with monkeypatch.context() as patch:
+        patch.setattr(PrivateSteps, "compute_noisy_sum", Mock(side_effect=AssertionError))
+        probe = train_in_new_worker(notes)
+    assert probe.visit.step_count == 1
+    assert probe.contribution.spent_share == charged.contribution.spent_share
+    assert open_budget(notes).files.read_history() == history
+    assert isinstance(train_in_new_worker(notes, data_position=1), Trained)
+    assert count_charges(notes) == sum(history.charges.values()) + PRIVATE_SETTINGS.steps_per_visit
 
 
 def test_unknown_spending_is_not_reported_as_a_spent_budget(notes, tmp_path):

@@ -34,6 +34,8 @@ class VisitRequest(NamedTuple):
     defers_charge: bool = False
     # Given for an early visit.
     origin: Origin | None = None
+    # Whether a private visit only tests that an update can be committed. Its step is noise alone.
+    is_probe: bool = False
 
     def has_time_for_step(self, previous_start: float) -> bool:
         """Return whether a step as long as the one that began at `previous_start` would fit."""

@@ -140,8 +140,8 @@ class TrainerWorker:
         )
         try:
             if request.settings.privacy.enabled:
-                with record_attempt(self._budget.path, request.data_position) as defers_charge:
-                    reply = self._run_visit(request._replace(defers_charge=defers_charge))
+                with record_attempt(self._budget.path, request.data_position) as attempt:
+                    reply = self._run_visit(request._replace(**attempt._asdict()))
             else:
                 reply = self._run_visit(request)
         except ParallaxError as error:

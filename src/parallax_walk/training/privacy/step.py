@@ -117,9 +117,13 @@ class PrivateSteps:
         weight_count = self._clipper.count_weights(block_indices)
         noise_key = (weight_count, plan.noise_multiplier)
         if self._noise is None or noise_key != self._noise_key:
-            noise = sample_gaussian_noise(weight_count, self._model.device)
+            noise = self.sample_noise(block_indices)
             self._noise = noise.mul_(plan.noise_multiplier * CLIPPING_NORM)
             self._noise_key = noise_key
+
+    def sample_noise(self, block_indices: BlockIndices) -> torch.Tensor:
+        """Return new standard normal float64 values, one for each weight of the blocks."""
+        return sample_gaussian_noise(self._clipper.count_weights(block_indices), self._model.device)
 
     def compute_noisy_sum(
         self,

@@ -147,7 +147,10 @@ class PrivateTrainer:
         rate, threshold = rate * rule.rate_share, rule.damping_threshold
         planned_count = count_planned_steps(settings, self._notes)
         changes: list[torch.Tensor] = []
-        while len(changes) < planned_count:
+        if request.is_probe:
+            changes.append(self._draw_probe_direction(plan, timer).mul_(rate))
+            spent = self._budget.get_spent_cost("training", settings.privacy)
+        while len(changes) < planned_count and not request.is_probe:
             start = time.monotonic()
             if changes:
                 self._add_to_weights(changes[-1], plan.block_indices)
@@ -206,6 +209,13 @@ class PrivateTrainer:
         finally:
             wait([charge])
         return direction, charge.result()
+
+    def _draw_probe_direction(self, plan: VisitPlan, timer: PassTimer) -> torch.Tensor:
+        """Return a direction of a step's size, after a step's time. It depends on no note."""
+        noise = self._steps.sample_noise(plan.block_indices).float()
+        timer.min_step_s = max(timer.min_step_s, plan.step_s)
+        timer.finish_step()
+        return noise.mul_(math.sqrt(len(noise)) / noise.norm().item())
 
     def _run_step(
         self, plan: VisitPlan, timer: PassTimer, damping_threshold: float, is_charged: bool
