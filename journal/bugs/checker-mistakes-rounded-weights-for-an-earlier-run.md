@@ -16,3 +16,7 @@ Every other use is refused as before. Accepting any rounding of the new run's we
 **Test.** `test_checker_admits_zeros_in_a_new_run_only_as_the_rounding_of_its_ancestor`. With the source code of that sweep, the seed fails without the fix and passes with it.
 
 **Cost.** None for a node.
+
+**Review,** by a developer who did not write the change: the check is as strict as before. It newly admits only weights that equal the rounding of a current-run ancestor, which the checker replays itself.
+A visit on them cannot differ from a correct one. The ancestor and the multiple come from the engine, as they do in the replay of a record.
+The test fails without the comparison of the weights, and without the final refusal. It passes without any one of the other three conditions, because each of them is covered by another.

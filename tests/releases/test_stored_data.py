@@ -15,6 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.adapter.codec import decode_weights
+from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.admin.authority import Authority
 from parallax_walk.admin.training_check import check_budget_files, open_site_budget
 from parallax_walk.config.keys import load_private_key
@@ -64,7 +65,9 @@ def describe_record(record):
 
 
 def load_weights(store, weights_hash):
-    name = next(n for n in store.list_blobs() if layout.parse_blob_name(n)[0] == weights_hash)
+    names = [n for n in store.list_blobs() if layout.parse_blob_name(n)[0] == weights_hash]
+    # A segment can still hold the diff of a snapshot after that diff's base is deleted.
+    name = min(names, key=lambda name: layout.parse_blob_name(name)[1] is not None)
     base_hash, blob = layout.parse_blob_name(name)[1], store.read_blob(name)
     return decode_weights(blob, base_hash and load_weights(store, base_hash))
 
@@ -85,6 +88,8 @@ def test_state_directories_keep_their_store_ids_ledgers_and_versions(expected, t
                 assert [[v.step, v.weights_hash.hex()] for v in versions] == site["versions"]
                 for version in versions:
                     weights = load_weights(store, version.weights_hash)
+                    if is_linear_hash(version.weights_hash):
+                        weights = weights.name_linearly()
                     assert weights.weights_hash == version.weights_hash
         kinds.update(record.kind.name for record in records)
     assert {"UPDATE", "ROLLBACK", "RECOVER"} <= kinds
