@@ -242,3 +242,31 @@ def test_partition_does_not_lengthen_the_resend_timeout_of_a_diff():
         simulation.loop.run_for(is_isolated * 40)
     # The first copies can be lost while the topology converges. The longest timeout is over 32 s.
     simulation.wait_for_saves(2 * SITE_COUNT, timeout_s=20)
+
+
+def test_resumed_visit_states_the_passes_before_the_restart():
+    simulation, events = create_simulation()
+    loop, get_visit_s = simulation.loop, simulation.get_visit_s
+    simulation.get_visit_s = lambda site: get_visit_s(site) if site else 8.0
+    host = simulation.hosts[0]
+
+    def has_late_result():
+        visit = host.engine._lookahead._visit
+        return visit is not None and visit.pass_count and host.store.stored_visit is not None
+
+    deadline = loop.now + 60
+    while not has_late_result():
+        assert loop.now < deadline
+        loop.run_for(0.002)
+    pass_count, slot = host.engine._lookahead._visit.pass_count, len(simulation.checker.chosen)
+    simulation.stop_sites([0])
+    simulation.start_site(0)
+
+    def find_update():
+        return next(
+            (x for x in simulation.checker.chosen[slot:] if x.author == 0 and x.visit), None
+        )
+
+    assert loop.run_until(find_update, 30)
+    assert "early_visit_resumed" in list_site_events(events, 0)
+    assert find_update().visit.ancestor.pass_count >= pass_count

@@ -16,3 +16,4 @@ class StoredVisit(msgspec.Struct, frozen=True):
     due_step: int
     grid_multiple: int
     turnaround_s: float
+    pass_count: int = 0

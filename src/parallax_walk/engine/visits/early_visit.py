@@ -53,6 +53,7 @@ class EarlyVisit:
             self.due_step,
             self.grid_multiple,
             now - self.origin_at,
+            self.pass_count,
         )
 
     def adopt_settings(self, manifest: Manifest) -> bool:
@@ -100,6 +101,7 @@ def restore_early_visit(stored: StoredVisit, tail: Record, now: float) -> EarlyV
         due_step=stored.due_step,
         progress=(tail.slot, now),
         grid_multiple=stored.grid_multiple,
+        pass_count=stored.pass_count,
         has_had_turn=True,
     )
 
