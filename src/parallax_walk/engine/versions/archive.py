@@ -149,6 +149,14 @@ class Archive:
         self._weights.add(CachedWeights(weights))
         self._weights.store_snapshot("import", weights.weights_hash, list)
 
+    def require_base_version(self) -> None:
+        """Derive the weights of step 0 if they are published, instead of awaiting the download."""
+        weights_hash = self._context.manifest.genesis.weights_hash
+        is_published = self._replica.anchor.published.weights_hash == weights_hash
+        is_missing = not self._weights.has_version(weights_hash)
+        if is_published and is_missing and self._initial.is_derivable:
+            self._derive_weights(self._initial.derive_weights)
+
     def is_available(self, version: Version) -> bool:
         """Return whether this site or a neighbor stores the weights of `version`."""
         return self._weights.has_snapshot(version.weights_hash) or bool(

@@ -64,6 +64,8 @@ class Reads:
         is_caught_up = self._replica.is_caught_up or self._context.upgrades.is_outdated
         is_current = is_caught_up and not self._publisher.may_lack_withdrawals()
         can_serve = is_current and alarm is None and bool(versions)
+        if is_current and not versions:
+            self._publisher.archive.require_base_version()
         for read in reads:
             if can_serve and read.min_step is not None and versions[-1].step >= read.min_step:
                 read.callback(versions[-1])
