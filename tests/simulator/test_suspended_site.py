@@ -8,6 +8,7 @@ from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.watchdog import SilenceTimeouts
 from parallax_walk.protocol.records import Kind
+from parallax_walk.testbed.simulator import links
 from tests.simulator.known_violations import (
     check_known_bug,
     check_known_bug_with_seeds,
@@ -106,6 +107,27 @@ def test_walk_avoids_the_site_until_it_runs_steadily():
     assert checker.chosen[-1].step - start.step >= 42
     assert "delayed the token" in simulation.get_status(1).trainer_error
     wait_for_return(simulation, 1)
+
+
+SECOND_TURN_BUG = expect_failure("a silent holder that advertises no suspensions keeps its turn")
+
+
+@pytest.mark.parametrize("earlier_count", [2, pytest.param(0, marks=SECOND_TURN_BUG)])
+def test_suspended_holder_costs_one_silence_timeout(monkeypatch, earlier_count):
+    # Earlier silences raise the timeouts of real links beyond that of a holder.
+    monkeypatch.setattr(links, "BASE_TIMEOUT_S", 8.0)
+    simulation = ScriptedSimulation(8, link_offsets=(1, 2), walk=WalkSettings())
+    site, get_visit_s = (
+        simulation.list_others(simulation.list_acceptors())[0],
+        simulation.get_visit_s,
+    )
+    simulation.get_visit_s = lambda item: 20.0 if item == site else get_visit_s(item)
+    assert any(wait_for_event(simulation, "visit_started") == site for _ in range(20))
+    suspend_sites(simulation, [site], earlier_count, 1.85, 0.3)
+    authors = suspend_sites(simulation, [site], 1, 6.5, 0.05)
+    assert simulation.event_counts["regenerated"] == 1
+    simulation.wait_for_saves(3)
+    check_known_bug(bool(authors))
 
 
 def stall_links(simulation, site, count, stall_s, up_s):

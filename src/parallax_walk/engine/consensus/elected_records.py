@@ -36,11 +36,13 @@ def plan_repaired_walk(
             return None
     elif not view.trainable and stall_s > timeouts.IDLE_ELECTION_DELAY_S:
         view = replace(view, trainable=frozenset([context.site]))
-    # A named holder that is still running keeps its turn, but only once.
+    # A named holder that is still running keeps its turn, but only once, and not if it advertises
+    # repeated suspensions: the next one would cost another silence timeout.
     has_failed = parent.next_holder is not None and (
         has_spent_turn
         or parent.kind is Kind.REGENERATE
         or not context.topology.is_running(parent.next_holder)
+        or context.topology.advertisements[parent.next_holder.site].is_unstable
     )
     schedule = Schedule(context, chain.entries[-1])
     walk, holder = schedule.walk, parent.next_holder
