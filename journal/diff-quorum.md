@@ -56,6 +56,6 @@ The gain is less than 0.22 s of a turnaround would suggest. The next checkpoint 
 
 - Two small frames for each of the author's links, about 2.7 an update.
 - A record can reach the acceptors before its diff. In the first row above, the p99 from a record to `saved` rose from 1.9 to 2.05 s, to 2.1 to 2.4 s.
-- A diff that gets past the first relay and then cannot be delivered [stops saves until an election, for about 2 s](bugs/diff-in-transit-never-arrived.md). The first version did not recover from that.
+- A diff that gets past the first relay and then cannot be delivered [stops saves until an election, for about 4 s](bugs/diff-in-transit-never-arrived.md). The first version did not recover from that.
 
 The new timing also exposed two older bugs, in [fetches behind a backup link](bugs/queued-diffs-fetched-again.md) and in [a spare site's time off the route](bugs/spare-site-left-the-route-with-its-diffs.md).

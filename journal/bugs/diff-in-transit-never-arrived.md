@@ -11,10 +11,16 @@ and a holder resigns only once 128 records are uncommitted.
 an uncommitted diff, and nothing was committed for as long as a holder would wait. The author's next diffs need their receipts.
 
 That still stopped saves for up to 19 s, twice. The wait was the holder's, which must outlast an overload, and the discarded result counted as staged, so it was appended once more.
-An acceptor now suspects the token after 2 s if so many acceptors have *answered* that they lack the diff that no quorum can have it, and the author has not delivered it either.
+An acceptor now suspects the token after 4 s if so many acceptors have *answered* that they lack the diff that no quorum can have it, and the author has not delivered it either.
 An overload delays answers, but causes no such answer for a diff that had its receipts. A discarded result that never had them waits for them.
 
-**Cost.** Behind a mere relay, such a fault stops saves once, for 1.7 to 2.2 s (simulated, eight seeds). Before diffs were appended in transit, the site only passed, and the longest gap was 0.4 s.
-A relay that stalls for 2 s with the only copies of a diff now causes an election. The discarded results are used again.
+That wait was 2 s at first. A review of the promises objected that a diff which is merely 3 s late then caused an election, where a silent holder is given 4 s.
 
-**Tests.** That test, and `test_walk_resumes_if_a_diff_that_was_appended_in_transit_reaches_no_acceptor` in `tests/engine/test_diffs_in_transit.py`. `test_diff_that_reaches_no_acceptor_stops_saves_for_at_most_five_seconds` covers the gap.
+**Cost.** Behind a mere relay, such a fault stops saves once, for about 4 s. Before diffs were appended in transit, the site only passed, and the longest gap was 0.4 s.
+A diff that is over 4 s late on every path, the author's own reply included, still causes an election. The discarded results are used again.
+Late and lost cannot be told apart, so the only alternatives are a longer stall of all saves, or waiting for receipts, which costs [about a tenth of the rate](../diff-quorum.md#what-it-gains).
+
+**Slow links.** Twenty simulated sites at depths 3 and 8 ran for 10 s after one site's links had become slow. When a diff of 20 kB took 2 to 6 s on its uploads, none of 25 seeds had an election, with either timeout or in 0.6.0.
+When the links carried only 1 to 4 kb/s each way, heartbeats stalled too: 16 seeds had 27 elections with either timeout, and 17 in 0.6.0.
+
+**Tests.** That test, and `test_walk_resumes_if_a_diff_that_was_appended_in_transit_reaches_no_acceptor` in `tests/engine/test_diffs_in_transit.py`. `test_diff_that_reaches_no_acceptor_stops_saves_for_at_most_five_seconds` covers the gap, and `test_diff_that_is_three_seconds_late_causes_no_regeneration` the late diff.

@@ -11,5 +11,6 @@
 A review of that fix found that a source kept only the last request of a site to which it had no route yet. The other would now have waited for 120 s, so it keeps both.
 
 **Cost.** A reply that a full queue or an unnoticed reconnection has dropped is requested again from the same source after up to 120 s.
+That also holds for the 65th request that waits for a route. No request is dropped for good, because the 120 s count from the sending, and reusing a late request does not restart them.
 
 **Test.** `tests/engine/test_queued_versions.py`. Without the fix, 162 replies delivered no version to any of six sites.

@@ -1,5 +1,6 @@
 """A holder appends a diff that has left its uplink, unless that could delay the commits."""
 
+from functools import partial
 from itertools import combinations, pairwise
 
 import pytest
@@ -7,7 +8,7 @@ import pytest
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.log import staging
 from parallax_walk.engine.log.messages import DiffReceipt, RelayReceipt, StagedChunk
-from parallax_walk.engine.messages import Propose
+from parallax_walk.engine.messages import DiffChunk, Propose, WeightsChunk
 from parallax_walk.engine.visits import committee
 from parallax_walk.protocol.messages import Votes
 from parallax_walk.protocol.saves import get_diff_hash
@@ -188,16 +189,39 @@ def test_diffs_that_are_queued_on_a_backup_link_are_not_fetched_again(monkeypatc
     assert len(staged_hashes) > 10 and copy_count < 2 * len(staged_hashes)
 
 
-def create_undeliverable_simulation():
-    """One author's neighbors only relay its chunks, which every recipient then discards."""
+def create_relayed_simulation():
+    """Return a simulation, and an author whose neighbors only relay its chunks."""
     simulation = create_simulation(20, DEPTH, link_offsets=(1, 2), link_mbit_s=LINK_MBIT_S)
     keepers = set(list_keepers(simulation))
     endpoints = simulation.links.endpoints
     site = min(simulation.list_others(keepers), key=lambda x: len(keepers & endpoints[x].keys()))
-    drop_sent_weights(simulation, site)
-    # The sites that wait for checkpoints pass until the election.
+    # The sites that wait for checkpoints pass until the diff has a quorum, or until the election.
     simulation.checker.eligibility.slowness.has_hidden_fault = True
+    return simulation, site
+
+
+def create_undeliverable_simulation():
+    simulation, site = create_relayed_simulation()
+    drop_sent_weights(simulation, site)
     return simulation
+
+
+def test_diff_that_is_three_seconds_late_causes_no_regeneration():
+    simulation, site = create_relayed_simulation()
+    simulation.checker.faults.faulty_sites.add(site)
+    for other in simulation.list_others([site]):
+        host = simulation.hosts[other]
+        network = host.engine.context.network
+
+        def dispatch_message(origin, message, host=host, dispatch=network._dispatch):
+            if origin == site and isinstance(message, StagedChunk | DiffChunk | WeightsChunk):
+                host.clock.call_later(3.3, partial(dispatch, origin, message))
+            else:
+                dispatch(origin, message)
+
+        network._dispatch = dispatch_message
+    simulation.wait_for_saves(2 * 20, timeout_s=70)
+    assert simulation.event_counts["regeneration_started"] == 0
 
 
 def test_walk_resumes_if_a_diff_that_was_appended_in_transit_reaches_no_acceptor():

@@ -29,8 +29,8 @@ MIN_SILENCE_TIMEOUT_S, MAX_SILENCE_TIMEOUT_S = 4.0, 60.0
 STOPPED_GRACE_S = 0.25
 # Time to get a stopped author's record or diff from the other acceptors.
 ORPHAN_TIMEOUT_S = 0.7
-# The same for a running author's diff in transit, which a relay may only have delayed.
-UNDELIVERED_TIMEOUT_S = 2.0
+# A relay may only have delayed a running author's diff in transit, as it may a heartbeat.
+UNDELIVERED_TIMEOUT_S = MIN_SILENCE_TIMEOUT_S
 
 # Elections
 RANK_DELAY_S = 0.8
