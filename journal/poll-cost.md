@@ -104,3 +104,18 @@ A run of 4 sites at `4e56f0e5`, without scoped polls, was stopped after 51,550 u
 
 A run of 600 real nodes used 52 MB of disk per site for 13,333 updates and 4 versions. In a site's directory of another run, a version took 5.3 MB, the write-ahead log 4 MB
 and a row about 0.85 kB. That explains about 43 MB. The rest was not examined.
+
+## A second look at the simulator's cost
+
+At `65edad75`, 863 schedules of a sweep took 12.1 CPU-seconds on average and 8.3 at the median, on a saturated host. The slowest took 153, with 40 sites and three recoveries, and the slowest twentieth took a quarter of the time.
+Every wait of a schedule has a deadline in simulated time, and none was found that never ends. The five that were [still running at the end of a sweep](bugs/checker-mistakes-rounded-weights-for-an-earlier-run.md) were not identified.
+
+The profile of five schedules is still flat: polls take 50%, received frames 28%, and no function over 2.2% by itself. So no change that keeps the traces was worth making.
+Four interpreters ran six schedules side by side on shared cores, with equal traces, once:
+
+| Python 3.11 | CPU-seconds |
+|---|---|
+| Built without optimization profiles | 35.6 |
+| Debian's | 34.7 |
+| conda-forge's | 33.2 |
+| The same, with `malloc` on huge pages | 31.3 |
