@@ -23,13 +23,13 @@ No stored format, wire version or protocol level changed. New fields, messages a
 | | [Clients poll for withdrawals](client-withdrawals.md#cost) | One request to each URL every 5 s. A follower sends two a second to each | Not measured |
 | Delay | [A round waits for its snapshot](round-snapshots.md#on-real-nodes) | At most 1 s. Among 20 sites a median save takes 0.95 to 1.02 s instead of 0.51 to 0.54, and among 600 about 0.2 s more | Real |
 | | [A lost backup is made again](backup-evidence.md#cost) | One restart in six needed a download, for which all saves wait: 0.2 s there. For 84 MB at 20 Mb/s that is up to 34 s | Simulated; the 34 s not measured |
-| | [A diff is appended in transit](diff-quorum.md#what-it-costs) | A save's p99 is 2.1 to 2.4 s instead of 1.9 to 2.05. [An undeliverable diff](bugs/diff-in-transit-never-arrived.md) stops saves for 1.7 to 2.2 s instead of 0.4 | Simulated |
+| | [A diff is appended in transit](diff-quorum.md#what-it-costs) | A save's p99 is 2.1 to 2.4 s instead of 1.9 to 2.05. [An undeliverable diff](bugs/diff-in-transit-never-arrived.md) stops saves for about 4 s instead of 0.4 | Simulated |
 | | [Retries back off](bugs/retries-deepened-an-overload.md) | While no link changes, a lost diff is sent again after 9 s instead of 1.2, and a read's second retry comes after 1 s instead of 0.5 | Not measured |
 | | [Queued checkpoints are awaited](bugs/checkpoint-timeouts-filled-a-shared-link.md) | A lost one is requested again after 26 s, for 16 MB at 20 Mb/s | Not measured |
 | | [A busy coordinator yields](bugs/overloaded-coordinator-was-replaced.md), and [limits follow the commits](bugs/late-log-fetched-complete-weights.md) | A slow acceptor keeps its seat 1.5 s longer, a suspended one 5 to 15 s, and four equally starved ones up to ten times as long | Not measured |
 | | [Only drawn sites evaluate](bugs/every-site-evaluated-after-a-reboot.md) | After a restart, a verdict comes up to 15 s later | Not measured |
 | | [A rebuild asks restarted sites](bugs/rebuild-ignored-a-restarted-site.md) | A recovery whose source fails takes up to 30 s longer | Not measured |
-| | [A charged visit outlives a restart](stored-visits.md#options) | A stop takes up to one visit longer: 4.7 s instead of 1.2 with visits of 4 s | Real |
+| | [A charged visit outlives a restart](stored-visits.md#options), also [the holder's](bugs/stop-abandoned-the-holders-visit.md) | A stop takes up to one visit longer: 4.7 s instead of 1.2 with early visits of 4 s | Real |
 | | [An import keeps a charged visit](bugs/imports-dropped-charged-visits.md) | One that amends or retracts notes can last until the site's next turn | Not measured |
 | | [A removal finds reissued notes](bugs/removal-missed-reissued-notes.md) | 2.7, 2.1, 2.3 s instead of 2.1, 1.8, 1.7 with 500,000 notes | Real |
 | Availability | [No record is witnessed without a backup](backup-evidence.md#what-is-gated) | Above 16 members, saves and publications wait for one without a deadline | Not measured |
@@ -41,12 +41,13 @@ No stored format, wire version or protocol level changed. New fields, messages a
 | | [Neighbors remember removals](removals-after-a-rollback.md#cost) | A site that is rebuilt without its list needs `--confirm-restore` | Not measured |
 | | [Doubtful versions ask](doubtful-versions.md#verification) | A question for each faulty export. Modeled years ask as often as before, 2 to 4 times | Modeled |
 | | [Late returners join the next round](bugs/returning-sites-held-up-the-round.md) | Such a site loses its turn in that round | Not measured |
-| | [A hung trainer is killed early](bugs/hung-trainer-held-the-token-until-a-long-deadline.md) | At depth 0, a machine that needs over 75 s and ten times as long as the others loses a visit for each doubling | Not measured |
+| | [A suspended holder does not get the token again](bugs/suspended-holder-got-the-token-again.md) | That site waits for the next round | Not measured |
 | | [Queued heartbeats keep no token](bugs/queued-heartbeats-kept-the-token.md) | A running holder behind a growing queue loses its visit | Not measured |
-| Budget | [The wait after uncommitted visits ends at 6 hours](bugs/uncommitted-visits-stopped-a-site-for-months.md) | An unrepaired fault costs 11 visits on the first day instead of 8, and then 4 a day instead of 12 in a year | Not measured |
+| Model | [Uncharged probes after 8 uncommitted visits](bugs/retries-spent-a-whole-budget.md) | Each repair adds one step of noise, which the ledger counts as a visit | Not measured |
 | Memory, disk | [Acceptors keep the next diffs](bugs/pool-evicted-the-next-diffs.md) | 170 MB instead of 83 at depth 384, for 16 MB | Not measured |
 | | [Workers copy the base model](bugs/overwritten-model-file-changes-answers.md) | 260 MB more for each CPU worker, at 135 million parameters in bfloat16 | Method not stated |
 | | [64 pinned steps](bugs/other-pins-ended-a-bulk-job.md) | Up to 56 more version files | Not measured |
+| | [A follower keeps what vLLM loads](bugs/slow-vllm-stayed-on-an-old-version.md) | Up to twice `--keep` versions and two more | Not measured |
 | Format, protocol | [Order of `saved` events](bugs/committed-updates-without-saved.md) | One of an epoch can follow one of the next | |
 | | [Finished JSON is validated](bugs/finished-json-violates-schema.md) | A new dependency, and status 400 for an answer that repeats a key | |
 | | [The follower reports withdrawals](bugs/follower-misses-versions-and-withdrawals.md), and [bulk jobs refuse short rows](bugs/bulk-job-answers-cut-prompt.md) | A new kind of output line, and a stricter input format | |
