@@ -47,7 +47,7 @@ After the loss of all, the second run resumed later, and both stayed below half 
 
 **No gain is shown, and the new engine was slower in all three pairs.** It also had more steal in each. At the one equal steal, of 21 cores, it made 33.9 updates a second against 26.6, so these runs cannot separate the code from the machines.
 Its second run fell to 8 updates a second for 40 s, while the machines of three acceptors lost 1.9 to 3 of their 8 cores. The repairs let acceptors that are as late as a quorum keep their seats, so they may have prolonged that.
-The comparison must be repeated with both engines at the same time, on machines that swap.
+[The repeat](#2000-sites-both-engines-at-once) ran both engines at the same time, on machines that swap.
 
 ## 84 MB
 
@@ -59,3 +59,31 @@ One traced run of `b2540c00` on 6 machines had 13.8 sites computing from 70 s on
    without the tracer, on two sets of 24 machines that swap after each run. The estimated need is four runs of 5 minutes.
 2. What rate does the release have with the defaults at 600 sites when cores do not limit it, beside 0.6.0? Does it keep every promise through real power losses? One machine shows neither.
    The estimated need is two sets of 12 machines for three runs of 7 minutes, and one set for a run with faults.
+
+## 2,000 sites, both engines at once
+
+Two sets of 24 machines ran at the same time, without the tracer. The window is from 60 s to the end, at 247 to 277 s. Set B lost more time to other tenants in every run, mostly on the machines of two acceptors. No run had a violation.
+
+| Run | Engine | Set | Steal, of 192 cores | Updates a second | Record to `saved`, p99, s | Fetch timeouts | Read p99, s |
+|---|---|---|---|---|---|---|---|
+| 1 | `65edad75` | A | 6.7 | 48.9 | 3.2 | 122 | 1.1 |
+| | `b8a3ebff` | B | 12.9 | 41.8 | 3.8 | 260 | 1.2 |
+| 2 | `65edad75` | B | 9.4 | **31.2** | **18.5** | 276 | 1.4 |
+| | `b8a3ebff` | A | 6.9 | 43.6 | 6.2 | 1,110 | 1.0 |
+| 3 | `65edad75` | A | 4.2 | 50.2 | 3.5 | 250 | 1.3 |
+| | `b8a3ebff` | B | 13.8 | 37.7 | 8.1 | 458 | 1.6 |
+
+The set decided more than the engine: A was faster in every run. On A the repairs gave 49 and 50 against 44. On B they gave 31 against 42 and 38, and in that run saves were 5 to 20 s late for 100 s.
+The older engine had a shorter episode of that kind on B, and changed its acceptors more often. So I suspected that slow acceptors now keep their seats too long, and built the candidate remedy:
+`65edad75` with the old limits of a lag, no backoff of yields, and a queue counted as a suspension. Twelve busy loops ran on the machines of three first acceptors for 130 s of each run.
+
+| Run | Engine | Set | Steal | Updates a second | Record to `saved`, p99, s | Reads refused, of about 2,600 |
+|---|---|---|---|---|---|---|
+| 4 | `65edad75` | B | 8.2 | 38.2 | 8.9 | 0 |
+| | The old limits | A | 8.0 | 47.4 | 2.9 | 0 |
+| 5 | `65edad75` | A | 9.4 | 46.4 | 3.6 | 0 |
+| | The old limits | B | 10.8 | 35.4 | **22.8** | **64** |
+
+**The guess was wrong, as far as one run on each set shows.** The old limits gained nothing on A, and on B they fell to 13 updates a second for 20 s and refused reads. The repairs stay.
+The busy loops had little effect on A, so these runs add less pressure than planned. What remains is that an acceptor needs most of a core at this rate, and a machine that loses two to four of its eight cores makes saves late under either rule.
+The target of 55 updates a second is missed: the best window of 200 s had 50. These five runs took 203 core-hours.
