@@ -86,4 +86,4 @@ The older engine had a shorter episode of that kind on B, and changed its accept
 
 **The guess was wrong, as far as one run on each set shows.** The old limits gained nothing on A, and on B they fell to 13 updates a second for 20 s and refused reads. The repairs stay.
 The busy loops had little effect on A, so these runs add less pressure than planned. What remains is that an acceptor needs most of a core at this rate, and a machine that loses two to four of its eight cores makes saves late under either rule.
-The target of 55 updates a second is missed: the best window of 200 s had 50. These five runs took 203 core-hours.
+The target of 55 updates a second is missed: the best window of 200 s had 50. These five runs took 210 core-hours.
