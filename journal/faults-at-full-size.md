@@ -59,6 +59,7 @@ One traced run of `b2540c00` on 6 machines had 13.8 sites computing from 70 s on
    without the tracer, on two sets of 24 machines that swap after each run. The estimated need is four runs of 5 minutes.
 2. What rate does the release have with the defaults at 600 sites when cores do not limit it, beside 0.6.0? Does it keep every promise through real power losses? One machine shows neither.
    The estimated need is two sets of 12 machines for three runs of 7 minutes, and one set for a run with faults.
+   This was not run: the engine has changed little since the runs above, and the release's figures come from one machine.
 
 ## 2,000 sites, both engines at once
 
