@@ -4,7 +4,7 @@
 
 **Cause.** Every site can derive the weights of step 0. But until the first update only the sites that train or vote did, and the others downloaded them from neighbor to neighbor.
 
-**Fix.** A site with a waiting query and no version derives them at once, if step 0 is the published version. Sites without readers download them as before.
+**Fix.** A site with no version derives them once a query has waited for a second, if step 0 is the published version. Sites without readers download them as before.
 
 **Test.** `tests/simulator/test_first_reads.py`: a ring of 30 sites, in which the weights take 4 s on each link. Without the fix, 24 sites answered within the timeout, and 14 with lookahead.
 The run with 600 sites was not repeated.

@@ -12,6 +12,8 @@ from parallax_walk.errors import ReadRefusedError
 from parallax_walk.protocol.versions import Version
 
 ReadCallback = Callable[[Version | ReadRefusedError], None]
+# A download of step 0 that ends within this time makes its derivation unnecessary.
+DERIVATION_DELAY_S = 1.0
 
 
 @dataclass(slots=True)
@@ -64,7 +66,8 @@ class Reads:
         is_caught_up = self._replica.is_caught_up or self._context.upgrades.is_outdated
         is_current = is_caught_up and not self._publisher.may_lack_withdrawals()
         can_serve = is_current and alarm is None and bool(versions)
-        if is_current and not versions:
+        waited_s = now - reads[0].deadline + timeouts.READ_TIMEOUT_S
+        if is_current and not versions and waited_s >= DERIVATION_DELAY_S:
             self._publisher.archive.require_base_version()
         for read in reads:
             if can_serve and read.min_step is not None and versions[-1].step >= read.min_step:
