@@ -7,6 +7,7 @@ from parallax_walk.engine.reporting import list_version_statuses
 from parallax_walk.engine.versions import read_leases
 from parallax_walk.testbed.simulator import evaluator
 from tests.evaluation.governed_simulation import TensorSimulation, export_tensors
+from tests.simulator.scripted import ScriptedSimulation
 
 
 @pytest.fixture
@@ -138,3 +139,16 @@ def test_single_pin_outlives_pins_of_every_version_of_an_hour(simulation):
         simulation.get_archive(0).leases.renew_lease(10**6 + step)
     publish_versions(simulation, 2)
     assert simulation.list_storing_sites(version) == [0]
+
+
+def test_pin_at_an_idle_site_survives_a_kill_soon_afterwards():
+    simulation = ScriptedSimulation(5)
+    simulation.authority.pause_walk()
+    simulation.loop.run_for(5)
+    for step in (1, 2, 3):
+        simulation.hosts[0].engine.publisher.archive.leases.renew_lease(step)
+        simulation.loop.run_for(0.05)
+        simulation.stop_sites([0])
+        simulation.start_site(0)
+        assert step in simulation.hosts[0].engine.publisher.archive.leases.list_steps()
+        simulation.loop.run_for(3)

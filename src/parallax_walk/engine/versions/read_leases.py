@@ -35,6 +35,9 @@ class ReadLeases:
         elif len(others) >= MAX_LEASE_COUNT:
             del others[min(others, key=self._renewed_steps.__contains__)]
         self._set_leases(others | {step: self._context.get_time() + LEASE_DURATION_S})
+        if not self._replica.writer.is_value_stored(_STORE_KEY):
+            # Otherwise an idle site would delay the write by LAZY_WRITE_INTERVAL_S.
+            self._replica.writer.call_when_stored(self._context.request_poll)
 
     def expire_leases(self) -> None:
         now = self._context.get_time()
