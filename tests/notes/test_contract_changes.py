@@ -2,7 +2,14 @@
 
 import pytest
 
-from tests.notes.note_files import encode_rows, read_all_notes, run_data_command, run_unanswered
+from tests.notes.note_files import (
+    build_document,
+    encode_json_lines,
+    encode_rows,
+    read_all_notes,
+    run_data_command,
+    run_unanswered,
+)
 from tests.notes.note_rows import VOID, prepare_rows, store_rows
 
 ROWS = [(index, index, f"note {index}") for index in range(1, 13)]
@@ -130,3 +137,35 @@ def test_stored_options_change_no_letter_and_no_utf_8_file(tmp_path):
     for text, encoding, options in exports:
         assert run_unanswered(tmp_path, "a.txt", text.encode(encoding), *options)["error"] is None
     assert read_all_notes(tmp_path) == ["38 \u00b0C", "39 \u00b0C", "40 \u00b0C", "Dear colleague"]
+
+
+@pytest.mark.parametrize("options", [[], ["--snapshot"]])
+def test_added_identifier_column_needs_a_full_export(tmp_path, options):
+    content = encode_rows(("mrn", "text"), *(row[::2] for row in ROWS))
+    assert run_unanswered(tmp_path, "a.csv", content)["error"] is None
+    error = prepare_keys(tmp_path, "key", [(1, 1, "amended")], NEW_COLUMN[0])
+    assert "12 stored note(s) of this source without an identifier" in error
+    assert prepare_keys(tmp_path, "key", ROWS, NEW_COLUMN[0], *options) is None
+    assert prepare_keys(tmp_path, "key", [(1, 1, "amended")]) is None
+    assert read_all_notes(tmp_path) == sorted(["amended", *(row[2] for row in ROWS[1:])])
+
+
+@pytest.mark.parametrize(
+    ("name", "column", "options"),
+    [
+        ("a.txt", "state", ["--status-column=state"]),
+        ("a.txt", "empi", ["--patient-column=EMPI"]),
+        ("a.txt", "mrn", []),
+        ("a.ndjson", "state", ["--status-column=state"]),
+    ],
+)
+def test_directory_column_of_a_file_without_columns_is_not_ignored_unasked(
+    tmp_path, name, column, options
+):
+    (path := tmp_path / f"letters/{column}=78" / name).parent.mkdir(parents=True)
+    document = build_document("a", id="1", status="current")
+    path.write_bytes(b"a" if name == "a.txt" else encode_json_lines([document]))
+    assert "--ignore-column" in run_unanswered(tmp_path, "letters", None, *options)["error"]
+    for answer in ([f"--ignore-column={column}"], []):
+        assert run_unanswered(tmp_path, "letters", None, *options, *answer)["error"] is None
+    assert read_all_notes(tmp_path) == ["a"]

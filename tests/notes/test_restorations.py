@@ -140,3 +140,14 @@ def test_restored_note_without_an_identifier_keeps_its_split(tmp_path, split):
     rows = [(numbers[split], "", text) for *_, text in rows]
     report = prepare_rows(tmp_path, *rows, options=[RESTORE])
     assert (report["added_count"], report["withheld_note_count"]) == (2, 2)
+
+
+def test_outdated_row_of_a_restored_note_readmits_no_other_patient(tmp_path):
+    misfiled, refiled = (77, 1, "a", "final", 1), (78, 1, "a", "final", 2)
+    store_rows(tmp_path, misfiled, (77, 2, "b", "final", 1), (78, 3, "c", "final", 1))
+    store_rows(tmp_path, refiled, options=["--moved-notes=other-patient"])
+    for request in ("--patient=77", "--note-id=1"):
+        assert run_remove(tmp_path, request)["error"] is None
+    store_rows(tmp_path, misfiled, refiled, options=[RESTORE])
+    store_rows(tmp_path, (77, 4, "d", "final", 3))
+    assert read_all_notes(tmp_path) == ["a", "c"]

@@ -209,3 +209,23 @@ def test_import_withholds_a_disputed_note_that_an_earlier_release_has_used_again
         connection.execute("INSERT INTO disputes SELECT id_digest, id_digest FROM notes")
     store_rows(tmp_path, OTHER_ROW)
     assert read_all_notes(tmp_path) == ["other"]
+
+
+@pytest.mark.parametrize("has_dispute", [False, True])
+def test_replacing_directory_asks_about_a_doubtful_retraction(tmp_path, has_dispute):
+    rows = (1, 1, "a", "final", "2025-06-09 12:00"), (1, 1, "a", VOID, "2025-06-09 09:00")
+    store_rows(tmp_path, rows[0], OTHER_ROW)
+    if has_dispute:
+        check_question(tmp_path, *rows)
+    assert "--deleted-notes" in prepare_rows(tmp_path, *rows, OTHER_ROW, output="new")["error"]
+    report = store_rows(tmp_path, *rows, OTHER_ROW, options=ERASE, output="new")
+    assert report["training_note_count"] + report["held_out_note_count"] == 1
+
+
+def test_replacing_directory_does_not_ask_about_an_outdated_retraction(tmp_path):
+    rows = (1, 1, "a", VOID, "2025-06-09 09:00"), (1, 1, "a", "final", "2025-06-09 12:00")
+    store_rows(tmp_path, *rows)
+    with closing(sqlite3.connect(tmp_path / "out/notes.sqlite")) as connection, connection:
+        # Release 0.6.0 wrote no marks.
+        connection.execute("DELETE FROM marks")
+    store_rows(tmp_path, *rows, output="new")

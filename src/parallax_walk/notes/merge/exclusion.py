@@ -19,6 +19,10 @@ OR patient = x'' AND {format_entry_test(Kind.TEXT_WITHOUT_PATIENT, "text_value")
 OR EXISTS (SELECT 1 FROM withdrawal_entries WHERE kind = '{Kind.TEXT_OF_PATIENT}' AND is_withdrawn
     AND {format_prefix_test("value", "text_value")}
     AND {_SURVIVOR.format(f"substr(value, {KEY_BYTES + 1})")} = {_SURVIVOR.format("patient")}))"""
+# An outdated row of a note that now has another patient.
+_IS_MISFILED = f"""coalesce((
+    SELECT min({_SURVIVOR.format("heads.patient")} != {_SURVIVOR.format("staged.patient")})
+    FROM heads WHERE key = staged.key), 0)"""
 
 
 def exclude_withdrawn_rows(
@@ -47,7 +51,7 @@ def exclude_withdrawn_rows(
 
 def restore_rows(stage: Stage) -> None:
     """Undo the withdrawals that keep out a staged row, and those of the rows' patients."""
-    for row in stage.read_rows(f"staged WHERE {_IS_WITHDRAWN}"):
+    for row in stage.read_rows(f"staged WHERE {_IS_WITHDRAWN} AND NOT {_IS_MISFILED}"):
         entries = _list_entries(stage, row)
         if not row.change.is_live:
             # It restores nothing, but a restored patient may get a later version of this note.
@@ -55,8 +59,8 @@ def restore_rows(stage: Stage) -> None:
                 continue
             entries = [entry for entry in entries if entry[0] not in (Kind.PATIENT, Kind.NOTE_ID)]
         stage.patients.withdrawals.clear_entries(entries)
-    rows = stage.tables.execute(f"SELECT patient FROM staged WHERE action IN {LIVE_ACTIONS}")
-    stage.patients.restore_patients(number for (number,) in rows)
+    query = f"SELECT patient FROM staged WHERE action IN {LIVE_ACTIONS} AND NOT {_IS_MISFILED}"
+    stage.patients.restore_patients(number for (number,) in stage.tables.execute(query))
 
 
 def _list_entries(stage: Stage, row: Row) -> list[Entry]:

@@ -3,6 +3,7 @@
 from collections.abc import Set
 
 from parallax_walk.notes.changes import ImportRefusedError
+from parallax_walk.notes.digests import DIGEST_BYTES
 from parallax_walk.notes.merge.options import MergeCounts
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS
 from parallax_walk.notes.merge.snapshots import has_absent_notes
@@ -23,6 +24,10 @@ WHERE source_id = :source_id AND id_digest IS NOT NULL AND EXISTS (
         AND notes.unit_id = coalesce(successor_id, units.unit_id) AND heads.source_id = :source_id
         AND (:may_have_changed OR heads.min_version = staged.min_version)
         AND NOT EXISTS (SELECT 1 FROM staged AS other WHERE other.key = heads.key))"""
+_COUNT_UNIDENTIFIED_NOTES = f"""
+SELECT count(DISTINCT note_id) FROM heads CROSS JOIN notes USING (text_digest, patient)
+WHERE source_id = ? AND action IN {LIVE_ACTIONS} AND length(key) > {DIGEST_BYTES}
+    AND +id_digest IS NULL"""
 
 
 def check_erased_share(
@@ -80,6 +85,17 @@ def check_key_column(stage: Stage, source_id: int) -> None:
             "nothing was changed, because the new --note-id-column has no identifier of a stored "
             "note, so no later row could amend or retract one; import a full export, with "
             "--snapshot if the identifiers have changed",
+        )
+
+
+def check_added_key_column(stage: Stage, source_id: int) -> None:
+    """Call it once the notes have the changes, if the source had no identifiers before."""
+    if count := stage.tables.writer.read_integer(_COUNT_UNIDENTIFIED_NOTES, source_id):
+        raise ImportRefusedError(
+            None,
+            f"nothing was changed, because the new --note-id-column leaves {count:,} stored "
+            "note(s) of this source without an identifier, so no later row could amend or retract "
+            "them; import a full export with --snapshot, which erases the notes that it lacks",
         )
 
 

@@ -365,7 +365,10 @@ def _may_be_retracted(live: Head, deletion: Head, changes: Changes, has_two_sour
         is_bounded_by_run = deletion.is_undated and versions[0] >= changes.import_version
         if is_bounded_by_run or changes.is_future(live) or versions[0] < _FIRST_TIME < versions[1]:
             return True
-        if changes.is_new(live) or _is_unmarked_repetition(live, deletion, changes):
+        # A directory that replaces another has only the history of the notes that were stored.
+        is_inherited = not changes.stored and _is_known(live, changes.history)
+        is_arriving = changes.is_new(live) and not is_inherited
+        if is_arriving or _is_unmarked_repetition(live, deletion, changes):
             return False
         # The deletion arrives later than the note, and its version says otherwise.
         is_quoted = deletion.text_digest == live.text_digest and versions[1].startswith(TIME_TYPE)
@@ -389,7 +392,7 @@ def _is_unmarked_repetition(live: Head, deletion: Head, changes: Changes) -> boo
     if live not in changes.incoming or changes.has_mark(ANY_DELETION):
         return False
     if deletion.patient:
-        return (deletion.patient, b"") in changes.history
+        return not changes.history.isdisjoint({(deletion.patient, b""), (b"", b"")})
     return any(
         head.is_live
         and is_before(head.max_version, deletion.min_version)

@@ -7,6 +7,7 @@ from parallax_walk.notes.merge import exclusion, snapshots
 from parallax_walk.notes.merge.disputes import release_notes
 from parallax_walk.notes.merge.evidence import add_staged_pairs
 from parallax_walk.notes.merge.guards import (
+    check_added_key_column,
     check_changed_keys,
     check_erased_share,
     check_key_column,
@@ -41,6 +42,8 @@ def update_sources(
         }
         if len(key_columns - {""}) > 1 and not options.is_snapshot:
             check_key_column(stage, source.source_id)
+        if stored and contract.has_role("note_id") and not stored.has_role("note_id"):
+            stage.newly_identified_source_ids.add(source.source_id)
         if options.moved_notes and options.moved_notes.is_policy:
             policy.moved_notes = options.moved_notes
         if options.conflicts in (Conflicts.LATER_RUN, Conflicts.ASK):
@@ -89,6 +92,8 @@ def merge_run(
     elif had_notes:
         for source in sources:
             check_changed_keys(stage, source, options.replaces_answers)
+        for source_id in stage.newly_identified_source_ids:
+            check_added_key_column(stage, source_id)
 
     add_staged_pairs(patients)
     check_placeholders(stage, options)

@@ -80,6 +80,8 @@ class Stage:
         self._has_drafts = False
         self._file_indices: dict[str, int] = {}
         self.unterminated_row_ids: set[int] = set()
+        # The sources to whose contract this run adds a column of identifiers.
+        self.newly_identified_source_ids: set[int] = set()
         # The links that have shown a pair.
         self._links: dict[int, Link] = {}
         self._link_updater, self.spellings = (

@@ -4,7 +4,7 @@ import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from parallax_walk.notes.contract import Contract, fold_name
+from parallax_walk.notes.contract import Contract, SourceKind, fold_name
 from parallax_walk.notes.readers.rows import SourceFileError
 from parallax_walk.notes.readers.sources import (
     CONTENT_ROLES,
@@ -81,6 +81,31 @@ def find_partition_columns(names: Sequence[str], file: SourceFile) -> dict[str, 
     folded_names = set(map(fold_name, names))
     items = file.partition_values.items()
     return {name: value for name, value in items if fold_name(name) not in folded_names}
+
+
+def open_source_without_columns(kind: SourceKind, file: SourceFile) -> Source:
+    """Raise SourceFileError if a directory of a text or FHIR file holds a column with a role."""
+    source, options = file.sources.open_source(kind), file.options
+    if options.is_removal or not file.partition_values:
+        return source
+    ignored_names = source.contract.ignored_columns
+    ignored_names.update(map(fold_name, options.ignored_columns))
+    # A FHIR document names its own patient.
+    for role in ("status", "patient", "note_id") if kind == SourceKind.TEXT else ("status",):
+        given = getattr(options, f"{role}_column")
+        stored_names = [item.columns.get(role, "") for item in file.sources.list_candidates()]
+        role_names = set(map(fold_name, stored_names if given is None else [given]))
+        for name in file.partition_values:
+            is_default = given is None and find_default_name(name, role)
+            if (is_default or fold_name(name) in role_names) and fold_name(
+                name
+            ) not in ignored_names:
+                raise SourceFileError(
+                    f"a directory of this {kind} file holds the {role} column, which only tables "
+                    "and JSON objects can have; export the notes as such rows, or pass "
+                    "--ignore-column NAME once to import the files without it"
+                )
+    return source
 
 
 def find_table_layout(names: Sequence[str], source: Source) -> Layout:

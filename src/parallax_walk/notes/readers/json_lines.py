@@ -17,6 +17,7 @@ from parallax_walk.notes.readers.columns import (
     find_partition_columns,
     find_role_indices,
     has_note_column,
+    open_source_without_columns,
 )
 from parallax_walk.notes.readers.fhir.reader import FhirReader, FhirRow
 from parallax_walk.notes.readers.rows import BadRow, Row, SourceFileError, SourceNote, read_lines
@@ -87,7 +88,7 @@ class RecordParser:
 
     @functools.cached_property
     def _fhir_reader(self) -> FhirReader:
-        return FhirReader(self._file.sources.open_source(SourceKind.FHIR))
+        return FhirReader(open_source_without_columns(SourceKind.FHIR, self._file))
 
     def parse_record(
         self, position: str, record: object, wrappers: Sequence[dict[str, Any]] = ()

@@ -7,6 +7,7 @@ from typing import IO
 
 from parallax_walk.notes.contract import Contract, SourceKind
 from parallax_walk.notes.readers.cleaning import normalize_line_endings
+from parallax_walk.notes.readers.columns import open_source_without_columns
 from parallax_walk.notes.readers.header import (
     MAX_HEADER_LINE_NUMBER,
     SEPARATORS,
@@ -42,7 +43,7 @@ def read_text_file(stream: IO[bytes], file: SourceFile) -> Iterator[Row]:
                 f"the file looks like rows of data; pass --format {other_format} "
                 "to read a note from each row, or --format text if it is one note"
             )
-    yield SourceNote("line 1", file.sources.open_source(SourceKind.TEXT).name, text)
+    yield SourceNote("line 1", open_source_without_columns(SourceKind.TEXT, file).name, text)
 
 
 def has_rows(stream: IO[bytes], options: ReadOptions, contracts: Sequence[Contract]) -> bool:
