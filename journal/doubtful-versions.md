@@ -90,8 +90,11 @@ which hashes the other spellings of each new number, was not timed.
 | A changed number without a link | Shared identifiers, another format, two texts, or one of a removed patient | With only new notes it equals a new patient: the importer reads no name or date of birth, so the same rows would need two results, and calling every new number old would end all new budgets. One text that precedes a removal equals a template, unless both numbers have no other |
 | An old export under a former number that the directory never saw, beside the current one | | With some of the texts, it equals a new patient with templates |
 | Unordered changes out of order | A replaced text or a dropped link that returns, a new text after a deletion | An unseen older row equals a later one. So does an equal version with another patient, which many merges write |
-| A further retraction with the row of an earlier one | One more such row, or an export of other notes | See `bugs/keep-relied-on-a-presumed-order.md` |
-| A text without a version that is not the oldest, or a future one that is not the latest | Whenever a retraction is in doubt, or the stored row is absent. A stored future date always | The same entry. A new future date is a sign, but only refusing the whole night could act on it, and no retraction depends on it |
+| A further retraction with the row of an earlier one | One more such row, another quoted text, a previous export without it, or an export of other notes | The file equals a repeated or overlapping export: see `unseen-rows.md` |
+| A text without a version that is not the oldest | Once the note is stored with a version, and whenever a retraction is in doubt | Before that, the file equals the log of a system that sets the version only at the first change |
+| A future version that is not the latest | Beside any version in the past, and across runs | Two future versions in one export equal those of a source that shifts all dates, as de-identified exports do |
+| Two amendments in one export and one repeated hour | Across runs, and if either is a retraction | The file names no zone, so it equals a correct export from each zone that does not repeat that hour. Asking would stop such a night |
+| A stored line that arrives as a draft | It stays: `bugs/reopened-line-disappears.md` | |
 | A wrong date in the past | See the table above | In one export, it equals a history with a recreation |
 | Only some lines of a note | The unchanged first row alone, a gap, ten halved notes | A changed first line equals a note that was rewritten in one row |
 | A file that is cut between rows | A snapshot's share | It equals an export after the last notes were deleted: `bugs/snapshot-cut-between-rows.md` has two failed attempts. Without `--snapshot`, the file equals a night with fewer changes |
@@ -99,6 +102,7 @@ which hashes the other spellings of each new number, was not timed.
 | Deletions in an ignored column or another file, and unquoted fields with `--trailing-separators` | | The operator has declared that they have no meaning |
 
 Of the earlier open cases in `bugs/`, `two-servers-share-a-patient-id` is the first row and `two-number-changes-in-one-run` the sixth.
+A review of 0.6.0 found that its contracts had already closed the other cases of tables and FHIR that `bugs/` marks as open.
 Those of stores from 0.4.0 were not tried again: their entries show byte-identical directories for two different histories, or a fact
 that the release did not record.
 

@@ -65,12 +65,15 @@ def print_totals(name: str, results: Results) -> None:
 
 def print_example(seed: int, export_count: int, *results: Results) -> None:
     feed = generate_feed(seed)
-    print(f"    seed {seed}, versions {describe_feed(feed)}, {feed.export_type}")
+    suffix = ", omitted rows return" * feed.repeats_omitted_rows
+    print(f"    seed {seed}, versions {describe_feed(feed)}, {feed.export_type}{suffix}")
     for index, export in enumerate(feed.exports[:export_count]):
         rows = [f"{'-' * row.is_retraction}{row.text}@{row.version[:13]}" for row in export.rows]
         outcomes = (result[seed][index] for result in results)
         summaries = dict.fromkeys(" ".join([*item.answers, str(item.text)]) for item in outcomes)
-        rows[:0] = ["(new directory)"] * export.replaces_directory
+        rows[:0] = ["(new directory)"] * export.replaces_directory + ["(new number)"] * (
+            export.patient_id > 1
+        )
         print(f"      {' '.join(rows)} = {export.text}: {' | '.join(summaries)}")
 
 

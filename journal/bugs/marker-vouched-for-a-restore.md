@@ -13,6 +13,6 @@ Only this release carries that forward, also through a refused import. The marke
 **Cost.** A change of owner needs `--confirm-restore` if the node has not yet applied a removal from another directory.
 
 **What stays,** as in 0.6.0 and as an expected failure: the removal ran in another directory while the node was stopped, and a restore that includes the home skips the unchanged store. The store is then intact.
-Distrusting it whenever the list and its copy were restored would ask at every site that keeps its notes on another volume, and was not built.
+Distrusting it whenever the list and its copy were restored would ask at every site that keeps its notes on another volume, and was not built. `restore-skips-an-unchanged-store.md` has the narrower rule that closed it.
 
 **Tests.** `test_marker_does_not_vouch_for_a_restore_after_a_removal_by_release_0_6_0` and its neighbors in `tests/notes/test_site_restores.py`.

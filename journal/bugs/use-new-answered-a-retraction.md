@@ -13,4 +13,4 @@
 **Tests.** The last three of `tests/notes/test_kept_retractions.py`.
 
 The same test found that `keep` with `use-new` can keep the old text over an amendment that is inserted again, if its date is in the future. That is open.
-So is a note's return to an earlier text after `keep`, which two of 187 random feeds without versions dropped silently, where the earlier rule asked.
+So is a note's return to an earlier text after `keep`, which two of 187 random feeds without versions dropped silently, where the earlier rule asked. [`unseen-rows.md`](../unseen-rows.md) has the later fix of both.

@@ -56,6 +56,8 @@ class FeedExport(NamedTuple):
     import_time_ns: int
     # Whether this full export goes into a new directory, which replaces the previous one.
     replaces_directory: bool = False
+    # The record number in every row of note 1, which a merge of patients changes.
+    patient_id: int = 1
 
 
 class Feed(NamedTuple):
@@ -63,6 +65,8 @@ class Feed(NamedTuple):
     export_type: ExportType
     has_faulty_versions: bool
     exports: list[FeedExport]
+    # Whether later exports still have the rows that were omitted to import only the latest.
+    repeats_omitted_rows: bool
 
 
 def generate_feed(seed: int) -> Feed:
@@ -72,6 +76,7 @@ def generate_feed(seed: int) -> Feed:
     export_type = generator.choice(list(ExportType))
     has_faults = version_type != VersionType.NONE and generator.random() < 0.75
     reuse_share = generator.choice([0, 0.3])
+    merge_night = generator.randrange(1, 4 * NIGHT_COUNT)
     nights: list[list[FeedRow]] = []
     exports: list[FeedExport] = []
     texts: list[str] = []
@@ -112,9 +117,10 @@ def generate_feed(seed: int) -> Feed:
         time_ns = int((day + timedelta(hours=23)).timestamp()) * 10**9
         export = FeedExport(rows, other_rows, text, retracted_texts, time_ns)
         is_replaced = generator.random() < 0.1 and night > 0 and export_type.startswith("full")
+        export = export._replace(patient_id=1 + (night >= merge_night))
         exports.append(export._replace(replaces_directory=is_replaced))
         exports += [export] * (generator.random() < 0.15)
-    return Feed(version_type, export_type, has_faults, exports)
+    return Feed(version_type, export_type, has_faults, exports, generator.random() < 0.25)
 
 
 def _format_version(version_type: VersionType, time: datetime, counter: int) -> str:

@@ -44,15 +44,17 @@ class FeedStore:
         (self._directory / "out").rename(previous)
         self._has_notes, self._previous_options = False, [f"--previous={previous}"]
 
-    def import_rows(self, rows: Sequence[FeedRow], options: Sequence[str]) -> str | None:
-        """Return the error."""
+    def import_rows(
+        self, rows: Sequence[FeedRow], options: Sequence[str], patient_id: int = 1
+    ) -> str | None:
+        """Return the error. Each other note has a patient of its own."""
         cells = [
-            (note_id, note_id, text, VOID if is_retraction else "final", version)
+            (max(note_id, patient_id), note_id, text, VOID if is_retraction else "final", version)
             for note_id, text, is_retraction, version, _ in rows
         ]
         content = encode_rows(*(row[: 4 + self._has_versions] for row in (HEADER, *cells)))
         roles = ["--status-column=state", *["--version-column=changed"] * self._has_versions]
-        arguments = (*roles, *NO_HELD_OUT, *self._previous_options, *options)
+        arguments = (*roles, "--trust-note-ids", *NO_HELD_OUT, *self._previous_options, *options)
         error = run_unanswered(self._directory, "a.csv", content, *arguments)["error"]
         self._has_notes |= error is None
         return error
@@ -79,8 +81,7 @@ def import_feed(store: FeedStore, feed: Feed, answer_seed: int | None = None) ->
         rows = [row for row in export.rows if row.change_index >= first_index]
         with mock.patch.object(time, "time_ns", lambda export=export: export.import_time_ns):
             outcomes.append(_deliver_export(store, export._replace(rows=rows), answers))
-        if ONLY_LATEST in outcomes[-1].answers:
-            # Later exports omit the refused rows too, since they would arrive out of order.
+        if ONLY_LATEST in outcomes[-1].answers and not feed.repeats_omitted_rows:
             first_index = rows[-1].change_index
     return outcomes
 
@@ -89,7 +90,8 @@ def _deliver_export(store: FeedStore, export: FeedExport, answers: dict[str, str
     """Give only the answers for which the runs ask."""
     rows, options, given = export.rows, list[str](), list[str]()
     while True:
-        error, text = store.import_rows([*export.other_rows, *rows], options), store.read_text()
+        error = store.import_rows([*export.other_rows, *rows], options, export.patient_id)
+        text = store.read_text()
         if error is None:
             return Outcome(tuple(given), text, _judge_text(export, text))
         asked = [f"{name}={value}" for name, value in answers.items() if name in error]

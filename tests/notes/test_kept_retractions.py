@@ -225,7 +225,6 @@ def test_repeated_text_with_a_future_date_hides_no_amendment(directory):
     assert read_all_notes(directory) == ["amended again"]
 
 
-@pytest.mark.xfail(strict=True, reason="the file equals a log whose first row has no version")
 def test_correction_without_a_version_beside_the_retracted_row_is_not_dropped(directory):
     log = [build_row("first", 1), build_retraction(3), build_row("corrected", "")]
     assert prepare_rows(directory, *log)["error"] or read_all_notes(directory) == ["corrected"]

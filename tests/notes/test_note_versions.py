@@ -67,7 +67,7 @@ def test_row_without_a_version_does_not_replace_a_note_with_one(tmp_path, answer
 
 
 def test_nanosecond_times_are_versions(tmp_path):
-    times = pyarrow.array([2 * 10**18 + 700, 10**18 + 700], pyarrow.timestamp("ns", "UTC"))
+    times = pyarrow.array([15 * 10**17 + 700, 10**18 + 700], pyarrow.timestamp("ns", "UTC"))
     table = pyarrow.table(
         {"mrn": [1, 1], "note_id": [1, 1], "changed": times, "text": ["new", "old"]}
     )

@@ -15,6 +15,7 @@ from parallax_walk.notes.withdrawals import restores
 from tests.notes.note_files import run_data_command, run_prepare, run_remove
 from tests.notes.test_backups import NIGHT, prepare_export
 from tests.notes.test_withdrawals import open_site_notes, read_training_notes
+from tests.simulator.known_violations import check_known_bug, expect_failure
 
 OTHER_USER_ID = 12345
 
@@ -88,6 +89,7 @@ def test_removal_in_another_container_outlives_a_restore(site, monkeypatch, has_
 def private_site(tmp_path, monkeypatch):
     """A site whose directory is its user's home."""
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "site/state"))
+    monkeypatch.setenv("PARALLAX_SHARED_STATE_DIRECTORY", str(tmp_path / "shared"))
     (site := tmp_path / "site").mkdir()
     prepare_export(site)
     if not markers.has_latest_marker(NotesDatabase(site / "out")):
@@ -144,10 +146,7 @@ def test_marker_does_not_vouch_for_a_restore_after_a_removal_by_release_0_6_0(
 
 
 @pytest.mark.parametrize("has_earlier_removal", [False, True])
-@pytest.mark.parametrize(
-    "skips_unchanged_files",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the store is intact"))],
-)
+@pytest.mark.parametrize("skips_unchanged_files", [False, True])
 def test_restore_after_a_removal_in_another_directory_is_noticed(
     private_site, has_earlier_removal, skips_unchanged_files
 ):
@@ -162,6 +161,45 @@ def test_restore_after_a_removal_in_another_directory_is_noticed(
             shutil.copy2(path, target)
     with pytest.raises(ConfigurationError, match="--confirm-restore"):
         read_notes(private_site)
+    # Without an earlier removal, the backup has no list to replace the later one.
+    if has_earlier_removal:
+        run_remove(private_site, "--patient=other")
+        with pytest.raises(ConfigurationError, match="--confirm-restore"):
+            read_notes(private_site)
+    run_data_command("erase", private_site / "out", "--confirm-restore")
+    assert "<kept>" in read_notes(private_site)
+
+
+@expect_failure("only the lists were restored, as at a site with its notes on another volume")
+def test_restore_that_deletes_the_directory_of_a_removal_is_noticed(private_site):
+    run_remove(private_site, "--patient=unknown")
+    backup = shutil.copytree(private_site, private_site.with_name("backup"))
+    run_prepare(private_site, "a.csv", None, output="other")
+    run_data_command("remove", private_site / "other", "--patient=eAbC3")
+    shutil.rmtree(private_site / "other")
+    for path in filter(Path.is_file, backup.rglob("*")):
+        if not filecmp.cmp(path, target := private_site / path.relative_to(backup)):
+            shutil.copy2(path, target)
+    with contextlib.suppress(ConfigurationError):
+        check_known_bug(read_notes(private_site) == ["<kept>"])
+
+
+@pytest.mark.parametrize("has_removal", [False, True])
+def test_backup_beside_the_notes_is_no_restore(private_site, has_removal):
+    shutil.copytree(private_site / "out", private_site / "out.backup")
+    if has_removal:
+        run_remove(private_site, "--patient=unknown")
+    shutil.rmtree(private_site / "state")
+    for _ in range(2):
+        assert len(read_notes(private_site)) == 2
+
+
+def test_restore_of_the_lists_alone_questions_no_intact_store(private_site):
+    run_remove(private_site, "--patient=eAbC3")
+    for path in private_site.rglob("*.sqlite"):
+        if path.parent.name != "out":
+            os.utime(path, (0, 0))
+    assert read_notes(private_site) == ["<kept>"]
 
 
 @pytest.mark.xfail(

@@ -9,7 +9,6 @@ import pytest
 
 from tests.notes.note_files import read_all_notes, read_directory_bytes, run_data_command
 from tests.notes.note_rows import VOID, prepare_rows, store_rows
-from tests.simulator.known_violations import check_known_bug, expect_failure
 
 KEEP, ERASE = ["--deleted-notes=keep"], ["--deleted-notes=erase"]
 OTHER_ROW = (9, 9, "other")
@@ -88,11 +87,14 @@ def test_version_in_the_future_hides_no_later_change(tmp_path):
     check_question(tmp_path, (1, 2, "d", "final", "2025-01-01"))
 
 
-@expect_failure("a question would refuse the whole export for one wrong date")
 def test_new_version_in_the_future_hides_no_amendment_in_its_export(tmp_path):
     rows = (1, 1, "misdated", "final", "2099-01-01"), (1, 1, "amended", "final", "2025-01-02")
-    has_asked = prepare_rows(tmp_path, *rows)["error"] is not None
-    check_known_bug(has_asked or read_all_notes(tmp_path) == ["amended"])
+    assert "import only the latest" in prepare_rows(tmp_path, *rows)["error"]
+    store_rows(tmp_path, rows[1])
+    assert "--conflicts keep-stored" in prepare_rows(tmp_path, *rows)["error"]
+    for options in (["--conflicts=keep-stored"], []):
+        store_rows(tmp_path, *rows, options=options)
+        assert read_all_notes(tmp_path) == ["amended"]
 
 
 @pytest.mark.parametrize("note_id", [1, ""])

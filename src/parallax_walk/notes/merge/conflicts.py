@@ -1,12 +1,13 @@
 """Finds the notes whose changes a run may not apply, and orders heads by the run's answers."""
 
 from collections.abc import Callable, Set
+from dataclasses import replace
 from enum import Enum
 
 from parallax_walk.notes.changes import TIME_TYPE, Action, decode_sequence_number
 from parallax_walk.notes.merge.components import Components
 from parallax_walk.notes.merge.options import Conflicts, DeletedNotes, MergeOptions
-from parallax_walk.notes.merge.rule import Changes, Head, list_unretracted_heads
+from parallax_walk.notes.merge.rule import Changes, Head, list_unretracted_heads, merge_changes
 from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID
 
 _IDENTIFIER_REMEDY = (
@@ -36,6 +37,12 @@ class Conflict(Enum):
         "them; pass --line-column if they are its parts, --version-column or --order file-name if "
         "they are its versions, or --note-id-column '' if they are different notes. Otherwise "
         "import only the latest"
+    )
+    PRESUMED_ORDER = (
+        "this run has several new texts for one note, and a version that is missing or in the "
+        "future does not order them; correct that version, or import only the latest. To take a "
+        "version in the future as the latest, and a missing one or a former text as the oldest, "
+        "pass --conflicts use-new"
     )
     WITH_STORED = (
         "a stored note has another text or patient, and no version shows that this row is later. "
@@ -124,7 +131,22 @@ def list_other_sources(changes: Changes, find_patient: FindPatient) -> set[int]:
     return set()
 
 
-def resolve_heads(
+def merge_heads(
+    changes: Changes, options: MergeOptions, find_patient: FindPatient
+) -> tuple[set[Head], set[Head] | Conflict]:
+    """Return the changes that no other follows, and the result of `_resolve_heads` for them."""
+    candidates = merge_changes(changes)
+    heads = _resolve_heads(candidates, changes, options, find_patient)
+    if heads is Conflict.WITHIN_RUN and changes.unseen:
+        presumed = changes._replace(unseen=frozenset())
+        answers = replace(options, conflicts=Conflicts.USE_NEW)
+        presumed_heads = _resolve_heads(merge_changes(presumed), presumed, answers, find_patient)
+        if isinstance(presumed_heads, set):
+            heads = presumed_heads if options == answers else Conflict.PRESUMED_ORDER
+    return candidates, heads
+
+
+def _resolve_heads(
     heads: Set[Head], changes: Changes, options: MergeOptions, find_patient: FindPatient
 ) -> set[Head] | Conflict:
     """Return the heads that remain under the run's answers, or the question that has none."""

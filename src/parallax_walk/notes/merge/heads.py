@@ -19,7 +19,7 @@ from parallax_walk.notes.merge.conflicts import (
     Conflict,
     find_key_conflict,
     list_other_sources,
-    resolve_heads,
+    merge_heads,
 )
 from parallax_walk.notes.merge.disputes import Dispute, DisputeError, find_disputes
 from parallax_walk.notes.merge.options import MergeOptions
@@ -27,6 +27,7 @@ from parallax_walk.notes.merge.patients import Cause
 from parallax_walk.notes.merge.repetitions import RepetitionTracker
 from parallax_walk.notes.merge.rule import LIVE_ACTIONS, UNKNOWN_VERSION, Changes, Head
 from parallax_walk.notes.merge.staging import HEAD_COLUMNS, Row, Stage
+from parallax_walk.notes.merge.unseen_rows import RowCounter, forget_absent_rows
 from parallax_walk.notes.migrations.versions import convert_heads
 from parallax_walk.notes.readers.report import MAX_LISTED_PROBLEM_COUNT
 from parallax_walk.notes.store.sources import EARLIER_SOURCE_ID, Source, write_source
@@ -120,6 +121,7 @@ class HeadMerger:
     def merge_rows(self) -> None:
         for statement in _MERGE_SINGLE_CHANGES:
             self._tables.execute(statement)
+        forget_absent_rows(self._tables, f"SELECT key FROM staged_keys WHERE state = {_REPEATED}")
         self._tables.execute(_MARK_FUTURE_VERSIONS, (self._future_version,))
         source = f"staged_keys CROSS JOIN staged USING (key) WHERE state = {_CONTESTED}"
         for key, rows in itertools.groupby(self._stage.read_rows(source), lambda row: row.key):
@@ -133,18 +135,21 @@ class HeadMerger:
     def _merge_note(self, key: bytes, rows: list[Row]) -> None:
         stored, find_patient = read_heads(self._tables, key), self._patients.find_unit_root
         changes, row_ids = self._collect_changes(key, stored, rows)
+        counter = RowCounter(self._tables, key, changes, [row.change for row in rows])
+        unseen = counter.list_unseen_rows()
         further_versions = self._repetitions.record_deletions(key, (row.change for row in rows))
-        changes = changes._replace(further_versions=further_versions)
-        candidates = rule.merge_changes(changes)
-        heads = resolve_heads(candidates, changes, self._options, find_patient)
+        if any(row.is_deletion and not row.max_version for row in unseen):
+            further_versions.add(NO_VERSION)
+        changes = changes._replace(further_versions=further_versions, unseen=unseen)
+        candidates, heads = merge_heads(changes, self._options, find_patient)
         if changes.resolutions and (self._options.deleted_notes or self._options.conflicts):
-            unanswered = rule.merge_changes(changes._replace(resolutions=frozenset()))
-            other_heads = resolve_heads(unanswered, changes, self._options, find_patient)
+            unanswered = changes._replace(resolutions=frozenset())
+            _, other_heads = merge_heads(unanswered, self._options, find_patient)
             self.overruled_count += isinstance(other_heads, set) and other_heads != heads
         source = self._stage.get_source(rows[0].change.source_id)
         if self._has_other_prefix(source, changes):
             heads = Conflict.OTHER_PREFIX
-        elif heads is not Conflict.WITHIN_RUN:
+        elif heads not in (Conflict.WITHIN_RUN, Conflict.PRESUMED_ORDER):
             heads = self._find_identity_conflict(source, changes) or heads
         if heads is Conflict.WITH_DELETION:
             self._conflicts.add_dispute(key)
@@ -156,6 +161,7 @@ class HeadMerger:
         losers = {head for head in candidates - heads if head.action != Action.UNREADABLE}
         for head in candidates - heads - losers:
             self._mark_row("unreadable_rows", row_ids[head])
+        counter.record_rows(losers & changes.unseen if heads <= changes.stored else set())
         if losers:
             self._record_answer(key, changes, losers, heads)
         retractions = (*losers, *(changes.incoming if changes.resolutions else ()))
@@ -195,6 +201,10 @@ class HeadMerger:
         if self._options.deleted_notes is None and not changes.has_versions:
             # An answer about texts says nothing of a retraction that may follow the new one.
             final = {head for head in final if head in losers or not head.is_deletion}
+        # An earlier answer may have ordered an equal row the other way.
+        for loser, winner in itertools.product(losers, heads & changes.unseen):
+            values = (key, rule.digest_resolution(winner, loser))
+            self._tables.execute("DELETE FROM resolutions WHERE key = ? AND digest = ?", values)
         for loser, winner in itertools.product(final, heads):
             values = (key, rule.digest_resolution(loser, winner, changes.is_repeatable(loser)))
             self._tables.execute("INSERT OR IGNORE INTO resolutions VALUES (?, ?)", values)

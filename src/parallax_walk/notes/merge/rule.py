@@ -80,6 +80,8 @@ class Changes(NamedTuple):
     has_mark: Callable[[bytes], bool] = frozenset[bytes]().__contains__
     # The stated versions of the run's deletions that may be further ones with an equal row.
     further_versions: Set[bytes] = frozenset()
+    # The rows that the run does not merely repeat, if versions do not order the note's changes.
+    unseen: Set[Head] = frozenset()
 
     def is_new(self, head: Head) -> bool:
         return head not in self.stored
@@ -167,7 +169,11 @@ def merge_changes(changes: Changes) -> set[Head]:
     new_texts = {head.text_digest for head in heads if head.is_live}
     new_texts -= changes.list_former_texts() | {head.text_digest for head in changes.stored}
     overruled -= {head for head in overruled if head.is_deletion and head.text_digest in new_texts}
-    return heads - overruled or heads
+    if not changes.has_versions and any(map(changes.is_new, heads & changes.unseen)):
+        # Without a version or a text, it may be of the new row.
+        overruled -= {h for h in overruled if h.is_undated and h.text_digest == changes.empty_text}
+    heads = heads - overruled or heads
+    return heads | _list_unordered_texts(heads, changes) if changes.unseen else heads
 
 
 def list_unretracted_heads(heads: Set[Head], changes: Changes) -> set[Head]:
@@ -186,10 +192,19 @@ def list_unretracted_heads(heads: Set[Head], changes: Changes) -> set[Head]:
         if head.is_live
     }
     unquoted = {head for head, texts in retracted_texts.items() if head.text_digest not in texts}
-    if len({head.text_digest for head in unquoted}) == 1:
-        return unquoted
     certain = {head for head, texts in retracted_texts.items() if not texts}
-    return certain | unquoted.intersection(changes.stored) if certain else unquoted
+    if certain and len({head.text_digest for head in unquoted}) > 1:
+        unquoted = certain | unquoted.intersection(changes.stored)
+    unseen = retracted_texts.keys() & changes.unseen
+    if unquoted and not unquoted <= changes.stored:
+        # An earlier retraction does not quote the row that returns to its text.
+        quoted_texts = {head.text_digest for head in changes.unseen if head.is_deletion}
+        unseen = {
+            head
+            for head in unseen
+            if is_known(head, changes.history) and head.text_digest not in quoted_texts
+        }
+    return unquoted and unquoted | unseen
 
 
 def digest_resolution(loser: Head, winner: Head, is_repeatable: bool = False) -> bytes:
@@ -228,6 +243,62 @@ def _list_open_retractions(heads: Set[Head], changes: Changes) -> set[Head]:
     return retractions
 
 
+def _list_unordered_texts(heads: Set[Head], changes: Changes) -> set[Head]:
+    """Return the texts that only a presumed order or an answer about other rows has superseded."""
+    texts = {head.text_digest for head in heads if head.is_live}
+    if not (texts or _may_outlive_retraction(heads, changes)):
+        return set()
+    unordered = _select_unordered(changes.unseen, changes, trusts_retractions=False)
+    if changes.has_versions and any(h.is_live for h in (heads | unordered) & changes.unseen):
+        # The stored row may have been imported ahead of the log that now repeats it.
+        repeated = changes.stored & set(changes.incoming)
+        unordered |= _select_unordered(repeated, changes, trusts_retractions=False)
+    return {row for row in unordered if row.text_digest not in texts}
+
+
+def _may_outlive_retraction(deletions: Set[Head], changes: Changes) -> bool:
+    """Whether an unseen row may follow `deletions`, unlike the first text or a former one."""
+    former_texts = {head.text_digest for head in (*deletions, *changes.stored)}
+    # The releases up to 0.5.0 stored no text with a retraction.
+    if b"" in former_texts or not (changes.stored or changes.history):
+        return False
+    # A log that has a text once more, and no further retraction, has reinserted it.
+    is_repeated_log = any(head.is_deletion for head in changes.incoming) and not any(
+        head.is_deletion for head in changes.unseen
+    )
+    former_texts |= changes.list_former_texts()
+    if is_repeated_log and not changes.has_versions:
+        former_texts -= changes.list_former_texts()
+    rows = _select_unordered(changes.unseen, changes, trusts_retractions=True)
+    return any(row.text_digest not in former_texts for row in rows)
+
+
+def _select_unordered(rows: Set[Head], changes: Changes, trusts_retractions: bool) -> set[Head]:
+    """With `trusts_retractions`, one with an equal version or none may supersede a dated row."""
+    had_version = any(head.max_version and not head.is_undated for head in changes.stored)
+    unanswered = changes._replace(resolutions=frozenset())
+
+    def is_ordered(row: Head, later: Head) -> bool:
+        if not row.max_version:
+            # A row may lack a version until the note's first change.
+            is_first = not (had_version if changes.is_new(row) else changes.resolutions)
+            return is_first and bool(later.max_version) and not later.is_undated
+        is_tie = later.is_undated or (later.is_deletion and row[3:5] == later[3:5])
+        return (
+            bool(later.max_version)
+            and (trusts_retractions or not is_tie)
+            and (changes.is_future(row) or not changes.is_future(later))
+            and _is_superseded(row, later, unanswered)
+        )
+
+    others = {*changes.stored, *changes.incoming}
+    return {
+        row
+        for row in rows
+        if row.is_live and not any(is_ordered(row, other) for other in others - {row})
+    }
+
+
 def _list_hidden_changes(heads: Set[Head], readable: list[Head], changes: Changes) -> set[Head]:
     """Return the changes that only a presumed order has superseded. `heads` has a retraction.
 
@@ -243,7 +314,7 @@ def _list_hidden_changes(heads: Set[Head], readable: list[Head], changes: Change
 
     def is_discarded(head: Head) -> bool:
         # Only a source with versions marks its discarded rows.
-        is_repeated = not changes.has_versions and _is_known(head, changes.history)
+        is_repeated = not changes.has_versions and is_known(head, changes.history)
         return is_repeated or changes.has_mark(digest_change(head))
 
     hidden = {
@@ -293,7 +364,7 @@ def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
         ):
             return is_from_earlier_run
         return head.action < other.action and not _may_be_correction(head, other, changes)
-    is_replaced = is_from_earlier_run and not _is_known(other, changes.history)
+    is_replaced = is_from_earlier_run and not is_known(other, changes.history)
     if head.is_deletion or head.max_version:
         # Merging two patients need not change the versions of their notes.
         is_moved = head.text_digest == other.text_digest and other.patient not in (
@@ -309,10 +380,10 @@ def _is_superseded(head: Head, other: Head, changes: Changes) -> bool:
             return False
         return other.min_version != UNKNOWN_VERSION
     if other.max_version:
-        if not changes.is_new(head) and _is_known(other, changes.history):
+        if not changes.is_new(head) and is_known(other, changes.history):
             return False
         # A row may lack a version until its first change, but an unknown text may be the latest.
-        return other in changes.incoming or _is_known(head, changes.history)
+        return other in changes.incoming or is_known(head, changes.history)
     return is_replaced and head[:2] != other[:2]
 
 
@@ -330,8 +401,8 @@ def _may_be_reversed(earlier: Head, later: Head, changes: Changes) -> bool:
         # Each source keeps its own head, with which its next change is compared.
         return has_two_sources
     if has_two_sources and later.is_live and changes.is_new(later):
-        return _is_known(later, changes.history) and not changes.is_new(earlier)
-    if not changes.is_new(earlier) or _is_known(earlier, changes.history):
+        return is_known(later, changes.history) and not changes.is_new(earlier)
+    if not changes.is_new(earlier) or is_known(earlier, changes.history):
         return False
     if later.is_deletion:
         if not _may_be_correction(earlier, later, changes):
@@ -366,7 +437,7 @@ def _may_be_retracted(live: Head, deletion: Head, changes: Changes, has_two_sour
         if is_bounded_by_run or changes.is_future(live) or versions[0] < _FIRST_TIME < versions[1]:
             return True
         # A directory that replaces another has only the history of the notes that were stored.
-        is_inherited = not changes.stored and _is_known(live, changes.history)
+        is_inherited = not changes.stored and is_known(live, changes.history)
         is_arriving = changes.is_new(live) and not is_inherited
         if is_arriving or _is_unmarked_repetition(live, deletion, changes):
             return False
@@ -396,7 +467,7 @@ def _is_unmarked_repetition(live: Head, deletion: Head, changes: Changes) -> boo
     return any(
         head.is_live
         and is_before(head.max_version, deletion.min_version)
-        and _is_known(head, changes.history)
+        and is_known(head, changes.history)
         for head in changes.incoming
     )
 
@@ -409,7 +480,7 @@ def _may_be_correction(live: Head, deletion: Head, changes: Changes) -> bool:
     quotes_other_text = deletion.text_digest not in (live.text_digest, changes.empty_text, b"")
     if not changes.is_new(live):
         return quotes_other_text and deletion.text_digest in texts
-    if _is_known(live, changes.history):
+    if is_known(live, changes.history):
         return False
     others = [
         head for head in (*changes.stored, *changes.incoming) if head.is_live and head != live
@@ -426,8 +497,8 @@ def _may_be_correction(live: Head, deletion: Head, changes: Changes) -> bool:
 def _is_later_file(change: Head, other: Head, changes: Changes) -> bool:
     """The name of `change` sorts later, but two runs may name files below different directories."""
     if change not in changes.incoming:
-        return other.is_live and _is_known(other, changes.history)
-    is_replaced = change.is_live and change[:3] != other[:3] and _is_known(change, changes.history)
+        return other.is_live and is_known(other, changes.history)
+    is_replaced = change.is_live and change[:3] != other[:3] and is_known(change, changes.history)
     return other in changes.incoming or not is_replaced
 
 
@@ -439,7 +510,7 @@ def _may_follow(head: Head, deletion: Head, changes: Changes) -> bool:
     return head.text_digest not in texts or RECREATED in changes.history
 
 
-def _is_known(head: Head, history: Set[Payload]) -> bool:
+def is_known(head: Head, history: Set[Payload]) -> bool:
     return any(text_digest == head.text_digest for _, text_digest in history) and (
         not head.patient
         or not history.isdisjoint({(head.patient, head.text_digest), (b"", head.text_digest)})

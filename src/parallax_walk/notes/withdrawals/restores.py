@@ -18,7 +18,7 @@ from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.digests import KEY_BYTES, KEY_FILE_NAME
 from parallax_walk.notes.store.database import DATABASE_NAME, NotesDatabase
-from parallax_walk.notes.store.markers import has_latest_marker
+from parallax_walk.notes.store.markers import MARKER_SETTING, has_latest_marker
 from parallax_walk.notes.store.writer import StoreWriter
 from parallax_walk.notes.withdrawals.entries import Kind
 from parallax_walk.notes.withdrawals.removal_times import has_foreign_removal
@@ -54,12 +54,11 @@ def update_copies(store: NotesDatabase, list_path: Path) -> None:
 
 def is_restore_unconfirmed(store: NotesDatabase, list_path: Path) -> bool:
     times = msgspec.json.decode(store.read_setting(_TIMES_SETTING, b"[]"))
-    intact_paths = {
-        path
-        for time, path in _read_key_times(store, list_path)
-        if time in times and not _is_backdated(path)
-    }
+    key_times = _read_key_times(store, list_path)
+    intact_paths = {path for time, path in key_times if time in times and not _is_backdated(path)}
     copies = set(find_copies(store, list_path))
+    if times and _has_restored_sibling(store, {path for _, path in key_times}, intact_paths):
+        return True
     if not times or intact_paths - copies:
         return False
     if has_latest_marker(store) and not has_foreign_removal(store, list_path):
@@ -70,6 +69,7 @@ def is_restore_unconfirmed(store: NotesDatabase, list_path: Path) -> bool:
 def record_restore(writer: StoreWriter) -> None:
     """Keep the restore unconfirmed, although this write makes the store look intact."""
     writer.write_setting(_TIMES_SETTING, b"[0]")
+    writer.write_setting(MARKER_SETTING, "")
 
 
 def record_key_times(writer: StoreWriter, list_path: Path) -> None:
@@ -85,6 +85,19 @@ def record_key_times(writer: StoreWriter, list_path: Path) -> None:
     times = sorted({time for time, _ in _read_key_times(writer, list_path)})
     writer.write_setting(_TIMES_SETTING, msgspec.json.encode(times))
     writer.create_marker()
+
+
+def _has_restored_sibling(store: NotesDatabase, paths: set[Path], intact_paths: set[Path]) -> bool:
+    """Whether a restore has skipped only the store, and has replaced a directory beside it.
+
+    A removal in that directory was in no other file than the lists and copies among `paths`.
+    """
+    store_path = store.directory / DATABASE_NAME
+    if intact_paths != {store_path} or not any(map(_is_backdated, paths - intact_paths)):
+        return False
+    with contextlib.suppress(OSError):
+        return any(map(_is_backdated, store.directory.absolute().parent.glob(f"*/{DATABASE_NAME}")))
+    return False
 
 
 def _has_other_withdrawals(store: NotesDatabase, list_path: Path, copies: set[Path]) -> bool:
