@@ -53,7 +53,7 @@ Each has an expected failure in `tests/notes/test_unseen_rows.py` or `test_kept_
 |---|---|
 | A further retraction, or a return to a text, in an export that has the same rows as the previous one or a part of them | A repeated or overlapping export. Only the order of the rows differs, which has no meaning |
 | An amendment without a version, before its note is stored with one | The ordinary night of a system that sets the version at the first change |
-| `keep` takes a correction, and drops its amendment with a future date | A log in which the future date is that of the retracted text. The run has asked, and takes the text that cannot be retracted |
+| `keep` takes a correction, and drops its amendment with a future date | A log in which the text with the future date precedes the retraction. The run has asked, and takes the text that cannot be retracted |
 
 Most missing notes are no bug by the manual: a former text that is reinserted without a later version equals an old export, and stays erased until `--restore-withdrawn`.
 Without overlap, returning texts or rows out of order, no feed had a retracted text in use, which `tests/notes/test_random_feeds.py` asserts.

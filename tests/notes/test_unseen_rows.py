@@ -152,7 +152,7 @@ def test_return_to_an_earlier_text_in_an_overlapping_export_asks(unversioned):
     check_known_bug(unversioned.import_rows(parse_rows("b a"), []))
 
 
-@expect_failure("the file equals one in which the text with the future date is the retracted one")
+@expect_failure("the file equals one in which the future date precedes the retraction")
 def test_keep_does_not_drop_a_future_amendment_of_the_correction(dated):
     log = "-@2 b@3 c@future"
     check_known_bug(dated.import_rows(parse_rows(log), [KEEP]) or dated.read_text() == "c")
