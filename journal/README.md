@@ -122,6 +122,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Source contracts and stateless readers](source-contracts.md)
 - [One merge rule, and patients from explicit links](merge-rule.md)
 - [Doubtful versions ask, and withhold their note](doubtful-versions.md)
+- [Rows are counted where versions do not order them](unseen-rows.md)
 - [The neighbors remember that a removal ran](removals-after-a-rollback.md)
 
 ## Versions and the API

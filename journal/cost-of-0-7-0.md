@@ -40,6 +40,8 @@ No stored format, wire version or protocol level changed. New fields, messages a
 | | [The earlier guarantee applies first](bugs/earlier-guarantee-applied-too-late.md) | A site that first starts after a weakening must state its limits once | Not measured |
 | | [Neighbors remember removals](removals-after-a-rollback.md#cost) | A site that is rebuilt without its list needs `--confirm-restore` | Not measured |
 | | [Doubtful versions ask](doubtful-versions.md#verification) | A question for each faulty export. Modeled years ask as often as before, 2 to 4 times | Modeled |
+| | [Unseen rows ask](unseen-rows.md#results) | Of 15,000 random feeds, 636 whose presumed order was right now ask. In 1,204, a question replaces a wrong result | Modeled |
+| | [Stricter sources](bugs/added-identifier-column-misses-retractions.md) | A new identifier column needs a full export, and [files below `mrn=78/`](bugs/text-files-ignore-directory-columns.md) one `--ignore-column` | Not measured |
 | | [Late returners join the next round](bugs/returning-sites-held-up-the-round.md) | Such a site loses its turn in that round | Not measured |
 | | [A suspended holder does not get the token again](bugs/suspended-holder-got-the-token-again.md) | That site waits for the next round | Not measured |
 | | [Queued heartbeats keep no token](bugs/queued-heartbeats-kept-the-token.md) | A running holder behind a growing queue loses its visit | Not measured |
