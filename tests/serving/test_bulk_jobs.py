@@ -2,10 +2,12 @@
 
 import asyncio
 import json
+import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -347,3 +349,13 @@ def test_new_job_selects_again_if_the_site_deletes_its_first_version(
     (tmp_path / "in.txt").write_text("a\n")
     assert run_job(server, tmp_path, *options).exit_code == 0
     assert [row["text"] for row in read_rows(tmp_path)] == ["20:a"]
+
+
+def test_output_that_is_no_regular_file_is_refused():
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor), open(write_descriptor, "w", buffering=1) as pipe:
+        pipe.write("a line, so that a read of the pipe does not block\n")
+        with pytest.raises(ConfigurationError, match="is not a regular file"):
+            BulkJob(
+                None, [Prompt(prompt="a")], Path(f"/dev/fd/{read_descriptor}"), False, {}, print
+            )

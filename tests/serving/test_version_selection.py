@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from parallax_walk.cli.app import app
-from parallax_walk.errors import ReadRefusedError
+from parallax_walk.errors import ParallaxError, ReadRefusedError
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.step_store import StepStore
 from tests.admin.consortia import create_consortium
@@ -63,6 +63,20 @@ def test_site_that_cannot_catch_up_exports_its_best(start_server, tmp_path):
     backend.resolve_version, backend.status_changes = refuse_read, {"is_caught_up": False}
     result = run_command([start_server(backend)], "export", "--best", "-o", str(tmp_path))
     assert result["step"] == 10
+
+
+def test_missing_best_version_is_not_blamed_on_missing_losses(start_server, tmp_path):
+    client = Client(start_server(FakeBackend([10, 20])).url, retry_timeout_s=0)
+    fetch_versions = client._request_versions
+
+    def fetch_versions_of_earlier_run(*arguments):
+        body = fetch_versions(*arguments)
+        items = [replace(item, is_best=False, held_out_loss=2.0) for item in body.data]
+        return replace(body, data=items)
+
+    client._request_versions = fetch_versions_of_earlier_run
+    with pytest.raises(ParallaxError, match="best version of the current run"):
+        client.export_best_version(tmp_path)
 
 
 def test_list_of_a_new_site_waits_for_its_first_version(start_server):

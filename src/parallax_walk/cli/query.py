@@ -103,12 +103,10 @@ def query_model(
             answer = client.complete(prompt, step=step, **parameters)
     if as_json:
         options.print_json(answer)
-        return
-    options.print_text(answer.text.translate(_JSON_ESCAPES) if schema_path else answer.text)
-    typer.echo(
-        f"[run {answer.run}, step {answer.step}, weights {answer.weights_hash[:12]}, {answer.url}]",
-        err=True,
-    )
+    else:
+        options.print_text(answer.text.translate(_JSON_ESCAPES) if schema_path else answer.text)
+        version = f"run {answer.run}, step {answer.step}, weights {answer.weights_hash[:12]}"
+        typer.echo(f"[{version}, {answer.url}]", err=True)
     if schema_path and answer.finish_reason == "length":
         raise ConfigurationError("the JSON is incomplete; raise --max-tokens, or bound the schema")
 

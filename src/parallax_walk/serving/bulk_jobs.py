@@ -221,6 +221,10 @@ class BulkJob:
         return answer
 
     def _read_stored_rows(self) -> None:
+        if not self._output_path.is_file():
+            raise ConfigurationError(
+                f"--output {self._output_path} is not a regular file; a job resumes from that file"
+            )
         advice = "choose another --output, or repeat the first run's prompts and options"
         with self._output_path.open("rb") as file:
             for index, line in enumerate(file):

@@ -606,7 +606,8 @@ def select_best_step(versions: VersionsBody, min_step: int) -> int:
     best_step = next((version.step for version in versions.data if version.is_best), None)
     if best_step is None:
         raise SiteError(
-            "--best: no stored version has a loss yet; if the sites have too few held-out "
-            "notes, run `parallax consortium pin-texts`"
+            "--best: the site does not hold a best version of the current run yet; try again "
+            "after the next evaluation, or choose one with --step. If no version ever gets a "
+            "loss, the sites have too few held-out notes: run `parallax consortium pin-texts`"
         )
     return best_step
