@@ -1,4 +1,4 @@
-"""Shows with strace that every vote, witness reply and acknowledgment follows its fsync.
+"""Shows with strace that every vote, acknowledgment and private update follows its fsync.
 
     python -m benchmarks.faults.fsync_check --sites 8 --lookahead-depth 0
     python -m benchmarks.faults.fsync_check --sites 20 --lookahead-depth 8
@@ -18,9 +18,11 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from benchmarks.faults.fsyncs import traced_node
+from benchmarks.faults.fsyncs import traced_node, traced_workers
 from benchmarks.faults.fsyncs.rules import PromiseChecker
 from benchmarks.faults.fsyncs.timeline import Timeline
+from benchmarks.faults.fsyncs.trace import read_system_calls
+from parallax_walk.config.loading import load_node_config
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import create_scenario
 
@@ -51,11 +53,16 @@ async def run_faults(cluster: LocalCluster, save_count: int) -> None:
 
 def check_traces(cluster: LocalCluster, trace_directory: Path) -> dict:
     genesis_hash = cluster.manifest.genesis.weights_hash
+    worker_traces = trace_directory.glob(traced_workers.TRACE_PATTERN)
+    worker_calls = [call for path in worker_traces for call in read_system_calls(path)]
     timelines = [
         Timeline(
-            trace_directory / site.site_id, cluster.get_state_directory(site.site_id), genesis_hash
+            trace_directory / site_id,
+            load_node_config(cluster.get_config_path(site_id)),
+            genesis_hash,
+            worker_calls,
         )
-        for site in cluster.manifest.sites
+        for site_id in cluster.site_ids
     ]
     checker = PromiseChecker(cluster.manifest, timelines)
     return {
@@ -71,7 +78,11 @@ def run_check(directory: Path, site_count: int, depth: int, save_count: int, bug
     os.environ[traced_node.BUG_VARIABLE] = bug
     scenario = create_scenario(site_count, adapter_mb=0.05, private=True, publish_interval_s=5.0)
     entry_point = f"{traced_node.__name__}:run_traced_node"
-    options = ClusterOptions(lookahead_depth=depth, node_entry_point=entry_point)
+    options = ClusterOptions(
+        lookahead_depth=depth,
+        node_entry_point=entry_point,
+        fork_server_module=traced_workers.__name__,
+    )
     cluster = LocalCluster(scenario, directory, options)
     asyncio.run(run_faults(cluster, save_count))
     return check_traces(cluster, directory / "traces")
@@ -82,7 +93,7 @@ def main() -> None:
     parser.add_argument("--sites", type=int, default=8, help="at least 6, since two are killed")
     parser.add_argument("--lookahead-depth", type=int, default=0)
     parser.add_argument("--saves", type=int, default=40, help="in each of the three phases")
-    parser.add_argument("--bug", choices=traced_node.BUGS, default="")
+    parser.add_argument("--bug", choices=[*traced_node.BUGS, *traced_workers.BUGS], default="")
     parser.add_argument("--output", type=Path, help="a new directory that keeps the traces")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:

@@ -1,10 +1,11 @@
-"""Replays system calls on a model of a state directory, in which only fsynced data survives."""
+"""Replays system calls on a model of a directory, in which only fsynced data survives."""
 
 import os
 import sqlite3
 import struct
 import tempfile
-from contextlib import closing
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -28,10 +29,10 @@ class Disk:
     `initial_copy` has the files at the start of the process, which count as synced.
     """
 
-    def __init__(self, directory: Path, initial_copy: Path) -> None:
+    def __init__(self, directory: Path, initial_copy: Path | None = None) -> None:
         self._directory, self._weights_directory = str(directory), str(directory / "weights")
         self._files: dict[str, File] = {}
-        for path in filter(Path.is_file, initial_copy.rglob("*")):
+        for path in filter(Path.is_file, initial_copy.rglob("*") if initial_copy else ()):
             data = path.read_bytes()
             name = str(directory / path.relative_to(initial_copy))
             self._files[name] = File(bytearray(data), data)
@@ -39,14 +40,13 @@ class Disk:
 
     def apply_call(self, call: SystemCall) -> str | None:
         """Return "database" or "weights" if `call` can have changed what survives of them."""
-        arguments = call.arguments
-        if call.name.startswith(("openat", "rename", "unlink")):
-            paths = [item.decode() for item in arguments if isinstance(item, bytes)]
+        arguments, paths = call.arguments, call.list_paths()
+        if call.changes_names:
             if paths[0].startswith(self._directory + "/"):
                 self._change_names(call, paths)
             return None
-        path = arguments[0]
-        if call.name in ("fsync", "fdatasync"):
+        path = paths[0]
+        if call.is_sync:
             return self._sync_path(path)
         if (file := self._files.get(path)) is None:
             return None
@@ -60,12 +60,18 @@ class Disk:
             file.data[offset : offset + call.result] = arguments[1][: call.result]
         return None
 
-    def read_values(self) -> dict[str, bytes]:
-        """Return the values that SQLite would recover after a power loss."""
+    @contextmanager
+    def copy_synced_files(self, names: Iterable[str]) -> Iterator[Path]:
+        """Yield a temporary directory with what a power loss would leave of the files `names`."""
         with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-            for name in DATABASE_NAMES:
+            for name in names:
                 if file := self._synced_files.get(f"{self._directory}/{name}"):
                     Path(directory, name).write_bytes(file.synced_data)
+            yield Path(directory)
+
+    def read_values(self) -> dict[str, bytes]:
+        """Return the values that SQLite would recover after a power loss."""
+        with self.copy_synced_files(DATABASE_NAMES) as directory:
             uri = f"file:{directory}/{DATABASE_NAMES[0]}?mode=ro"
             with closing(sqlite3.connect(uri, uri=True)) as database:
                 return dict(database.execute("SELECT key, value FROM state"))

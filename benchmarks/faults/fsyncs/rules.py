@@ -1,7 +1,7 @@
 """Compares each promise in the timelines with what the disks would have kept at its time."""
 
-from collections import Counter
-from collections.abc import Callable
+from collections import ChainMap, Counter
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from benchmarks.faults.fsyncs.timeline import Output, StoredState, Timeline
@@ -134,12 +134,30 @@ class PromiseChecker:
                     release_times.setdefault(process_index, {}).setdefault(diff_hash, time)
                 case {"event": "privacy_charged", "spent_share": share}:
                     shares.setdefault(process_index, []).append(share)
+        self._check_charges(site, release_times.values())
         for index, times in release_times.items():
             for time, share in zip(times.values(), shares.get(index, ()), strict=False):
                 is_kept = self._has_quorum(
                     time, lambda state, share=share: self._get_reserved_share(site, state) >= share
                 )
                 self._record_check("private update: reservation", site, time, is_kept)
+
+    def _check_charges(self, site: int, release_times: Iterable[dict[bytes, float]]) -> None:
+        """When an update first leaves, the budget file has its data position and a new cost."""
+        timeline, privacy = self._timelines[site], self._manifest.training.privacy
+        accountant = create_filter(privacy.epsilon, privacy.delta)
+        starts = [
+            (time, content["data_position"])
+            for time, _, content in timeline.outputs
+            if isinstance(content, dict) and content.get("event") == "training_started"
+        ]
+        # A later process can send an update again.
+        for time in ChainMap(*release_times).values():
+            started_at, position = max(start for start in starts if start[0] < time)
+            before, after = map(timeline.budget.get_history, (started_at, time))
+            costs = [history.compute_cost("training", accountant) for history in (before, after)]
+            is_kept = after.charged_position > position and costs[1] > costs[0]
+            self._record_check("private update: charge", site, time, is_kept)
 
     def _get_reserved_share(self, site: int, state: StoredState) -> float:
         """Return the share of the budget of `site` that the certificate in `state` reserves."""

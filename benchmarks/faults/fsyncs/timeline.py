@@ -3,14 +3,17 @@
 import json
 import math
 from bisect import bisect_right
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 
+from benchmarks.faults.fsyncs.budget_file import BudgetTimeline
 from benchmarks.faults.fsyncs.disk import Disk
-from benchmarks.faults.fsyncs.trace import read_system_calls
+from benchmarks.faults.fsyncs.trace import SystemCall, read_system_calls
 from benchmarks.faults.fsyncs.traced_node import MESSAGE_PREFIX
+from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.engine.messages import decode_message
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.messages import Message
@@ -34,7 +37,13 @@ class Output(NamedTuple):
 
 
 class Timeline:
-    def __init__(self, trace_directory: Path, state_directory: Path, genesis_hash: bytes) -> None:
+    def __init__(
+        self,
+        trace_directory: Path,
+        config: NodeConfig,
+        genesis_hash: bytes,
+        worker_calls: Iterable[SystemCall],
+    ) -> None:
         self.outputs: list[Output] = []
         self.states: list[tuple[float, StoredState]] = []
         # By weights hash, when the disk first had its file, and first had all that rebuilds it.
@@ -42,8 +51,10 @@ class Timeline:
         self.weights_times = {genesis_hash: -math.inf}
         self.fsync_count = 0
         self._genesis_hash = genesis_hash
+        state_directory, calls = Path(config.state_directory), list(worker_calls)
         for index, directory in enumerate(sorted(trace_directory.iterdir())):
-            self._add_process(index, directory, Disk(state_directory, directory / "state"))
+            calls += self._add_process(index, directory, Disk(state_directory, directory / "state"))
+        self.budget = BudgetTimeline(Path(config.notes.privacy_budget_file), calls)
 
     def get_state(self, time: float) -> StoredState | None:
         index = bisect_right(self.states, time, key=lambda item: item[0])
@@ -55,15 +66,18 @@ class Timeline:
     def has_weights(self, weights_hash: bytes, time: float) -> bool:
         return self.weights_times.get(weights_hash, math.inf) <= time
 
-    def _add_process(self, index: int, directory: Path, disk: Disk) -> None:
+    def _add_process(self, index: int, directory: Path, disk: Disk) -> list[SystemCall]:
+        """Return the calls of the process."""
         self._add_state(int(directory.name) / 1e9, disk)
         self._add_weights(int(directory.name) / 1e9, disk)
-        for call in read_system_calls(directory / "trace"):
+        calls = list(read_system_calls(directory / "trace"))
+        for call in calls:
             if call.name == "write" and (content := _decode_output(call.arguments[1])):
                 self.outputs.append(Output(call.started_at, index, content))
             elif part := disk.apply_call(call):
                 (self._add_state if part == "database" else self._add_weights)(call.ended_at, disk)
-            self.fsync_count += call.name in ("fsync", "fdatasync")
+            self.fsync_count += call.is_sync
+        return calls
 
     def _add_state(self, time: float, disk: Disk) -> None:
         values = disk.read_values()

@@ -19,6 +19,19 @@ class SystemCall(NamedTuple):
     started_at: float
     ended_at: float
 
+    @property
+    def is_sync(self) -> bool:
+        return self.name in ("fsync", "fdatasync")
+
+    @property
+    def changes_names(self) -> bool:
+        return self.name.startswith(("openat", "rename", "unlink"))
+
+    def list_paths(self) -> list[str]:
+        if self.changes_names:
+            return [item.decode() for item in self.arguments if isinstance(item, bytes)]
+        return [self.arguments[0]]
+
 
 def _decode_bytes(text: str) -> bytes:
     return bytes.fromhex(text.replace("\\x", ""))

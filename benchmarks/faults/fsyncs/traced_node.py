@@ -9,6 +9,7 @@ import shutil
 import stat
 import subprocess
 import time
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from parallax_walk.config.node_config import NodeConfig
@@ -65,6 +66,12 @@ BUGS = {
 }
 
 
+def plant_bugs(bugs: Mapping[str, Callable[[], None]]) -> None:
+    """BUG_VARIABLE has names that are separated by spaces, also those for other processes."""
+    for name in bugs.keys() & os.environ[BUG_VARIABLE].split():
+        bugs[name]()
+
+
 def _copy_messages_to_trace() -> None:
     encode_message, descriptor = network.encode_message, os.open(os.devnull, os.O_WRONLY)
 
@@ -77,8 +84,8 @@ def _copy_messages_to_trace() -> None:
     network.encode_message = encode_and_trace
 
 
-def _attach_strace(trace_file: Path) -> None:
-    """Workers come from a fork server, so the trace has only the node's own threads."""
+def attach_strace(trace_file: Path) -> None:
+    """Workers come from a fork server, so a node's trace has only its own threads."""
     options = ["-f", "-qq", "-ttt", "-T", "-y", "-xx", "-s", str(1 << 26), "-o", str(trace_file)]
     options += ["-e", f"trace={SYSTEM_CALLS}", "-e", "signal=none", "-e", FSYNC_DELAY]
     process = subprocess.Popen(["strace", *options, "-p", str(os.getpid())])
@@ -91,8 +98,7 @@ def _attach_strace(trace_file: Path) -> None:
 def run_traced_node(config: NodeConfig) -> None:
     directory = Path(os.environ[DIRECTORY_VARIABLE]) / config.site_id / str(time.time_ns())
     shutil.copytree(config.state_directory, directory / "state")
-    if bug := os.environ.get(BUG_VARIABLE):
-        BUGS[bug]()
+    plant_bugs(BUGS)
     _copy_messages_to_trace()
-    _attach_strace(directory / "trace")
+    attach_strace(directory / "trace")
     run_node(config)

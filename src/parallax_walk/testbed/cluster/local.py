@@ -64,6 +64,8 @@ class ClusterOptions:
     proxy_all_links: bool = False
     edit_config: Callable[[NodeConfig], NodeConfig] = lambda config: config
     node_entry_point: str = "parallax_walk.node.main:run_node"
+    # The module that runs `parallax worker`.
+    fork_server_module: str = "parallax_walk"
     hosts: HostGroup = field(default_factory=HostGroup)
     # Starts from the keys and state already in the directory.
     is_enrolled: bool = False
@@ -341,7 +343,7 @@ class LocalCluster:
         for path in sockets:
             self.process_group.start_service(
                 path.stem,
-                "parallax_walk",
+                self.options.fork_server_module,
                 ["worker", f"--socket={path}", f"--manifest={manifest_path}"],
                 partial(self.log.append_line, path.stem),
             )
