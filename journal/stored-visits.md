@@ -35,4 +35,4 @@ A visit that is killed while it computes has no result. Without lookahead, a sto
 And a result is dropped if the walk makes twice the bound on the wait in updates during the stop. That takes seconds in a fast walk, and over an hour in a paced one.
 
 An import that erases nothing is an expected failure in `tests/node/test_visit_file.py`.
-It contradicts the test beside it, which requires the drop to be independent of the notes. A fix needs a way to keep both.
+It contradicts the test beside it, which requires the drop to be independent of the notes. [No fix can keep both](bugs/data-command-drops-a-stored-visit.md).
