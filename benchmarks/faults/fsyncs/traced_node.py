@@ -19,6 +19,7 @@ from parallax_walk.node.main import run_node
 from parallax_walk.protocol.messages import Message
 from parallax_walk.protocol.reservations import ReleasePermit
 from parallax_walk.storage.state_directory import StateDirectory
+from parallax_walk.training.privacy.budget import STATE_COPY_NAME
 
 DIRECTORY_VARIABLE, BUG_VARIABLE = "FSYNC_CHECK_TRACES", "FSYNC_CHECK_BUG"
 MESSAGE_PREFIX = b"traced message:"
@@ -97,7 +98,9 @@ def attach_strace(trace_file: Path) -> None:
 
 def run_traced_node(config: NodeConfig) -> None:
     directory = Path(os.environ[DIRECTORY_VARIABLE]) / config.site_id / str(time.time_ns())
-    shutil.copytree(config.state_directory, directory / "state")
+    # The worker of a killed node may still be replacing its copy of the budget.
+    ignore = shutil.ignore_patterns(f"*{STATE_COPY_NAME}*")
+    shutil.copytree(config.state_directory, directory / "state", ignore=ignore)
     plant_bugs(BUGS)
     _copy_messages_to_trace()
     attach_strace(directory / "trace")
