@@ -134,6 +134,10 @@ class PromiseChecker:
                     release_times.setdefault(process_index, {}).setdefault(diff_hash, time)
                 case {"event": "privacy_charged", "spent_share": share}:
                     shares.setdefault(process_index, []).append(share)
+                case {"event": "early_visit_resumed"}:
+                    # The result is that of the last charge of an earlier process.
+                    last_share = shares[max(shares)][-1]
+                    shares.setdefault(process_index, []).append(last_share)
         self._check_charges(site, release_times.values())
         for index, times in release_times.items():
             for time, share in zip(times.values(), shares.get(index, ()), strict=False):
