@@ -16,7 +16,7 @@ The simulator checks that the engine waits for its writes, on a simulated disk. 
 `benchmarks.faults.fsync_check` gives a file's data to the model at the file's fsync, and its name at the directory's. After each, SQLite opens the surviving database.
 The node copies each message to `/dev/null` when it encodes it, which is before the socket gets it. strace delays each fsync by 5 ms.
 
-Not covered: the budget file, which workers write, and the contents of weight files beyond their being synced whole. Files count as synced at a process's start.
+Not covered: the contents of weight files beyond their being synced whole. Files count as synced at a process's start.
 A caller's reply to its own round never becomes a message, so it is checked only as part of the quorum.
 
 Private nodes walk, lose the holder and its receiver, and then all reboot. Each row is one run on the engine of `392e7b6a`, and gives the numbers of checked promises. None was broken.
@@ -40,6 +40,25 @@ Each planted bug was reported, in one run of six sites and 24 saves:
 **The check itself was wrong once.** It reported five and six private updates without a reservation in two runs at depth 0. It had counted updates by the ids of their diffs,
 and a diff that is repeated on a new tree gets another id. The site in the second trace had 18 ids for 17 updates, so its later updates were compared with the next visit's cost.
 Updates are now identified by their base, and that trace passes. The first trace was not kept.
+
+### The budget file
+
+Workers write it, so the check now traces their fork server too, and merges each site's calls on that file by time. SQLite opens the surviving file with its journal, and the copies do not count.
+When an update first leaves, that file must have its data position, and a higher cost than at the visit's start.
+
+Each row is one run on `8f5ea7fb`, on two cores. No promise was broken.
+
+| Sites, depth | The nodes' fsyncs | Votes | Witness replies | Saves | Private updates with their charge on disk |
+|---|---|---|---|---|---|
+| 8, 0 | 8,852 | 874 | 833 | 120 | 120 |
+| 8, 4 | 7,895 | 939 | 723 | 120 | 123 |
+| 20, 8 | 15,021 | 1,074 | 2,150 | 120 | 123 |
+
+The planted bugs `no_budget_fsync` and `no_wait_for_charge` each ran on six sites at depths 0 and 2. Every one of their 108 private updates was reported, and no other promise.
+
+**The check was wrong twice more.** Two runs of 20 sites each reported one update without a reservation. In the kept trace it was a [stored visit](stored-visits.md) that a new process sent again: it had cost 4.32% under a reservation of 4.48%.
+The rule paired it with that process's first charge, which was the next visit's 5.43%. It now has its own charge. That trace passes, with two more updates checked than before, and `no_wait_for_reservation` is still reported.
+And one traced node did not start, which stopped its run. It had ended while copying its state directory, in which the worker of its killed predecessor can still replace a file. The copy now leaves that file out.
 
 ## Upgrade from 0.5.0
 
