@@ -7,6 +7,7 @@ from tests.notes.note_rows import (
     NO_HELD_OUT,
     SAME,
     VOID,
+    link_numbers,
     prepare_resources,
     prepare_rows,
     store_rows,
@@ -151,3 +152,22 @@ def test_outdated_row_of_a_restored_note_readmits_no_other_patient(tmp_path):
     store_rows(tmp_path, misfiled, refiled, options=[RESTORE])
     store_rows(tmp_path, (77, 4, "d", "final", 3))
     assert read_all_notes(tmp_path) == ["a", "c"]
+
+
+@pytest.mark.parametrize("numbers", [(1, 2), (2, 1)])
+def test_note_without_an_identifier_keeps_its_split_through_a_retraction_and_a_link(
+    tmp_path, numbers
+):
+    rows = [(index, "", f"{name} {index}", "final", 1) for index in range(20) for name in "ab"]
+    store_rows(tmp_path, *rows, options=["--held-out-fraction=0.5"])
+    splits = read_splits(tmp_path)
+    pair = [
+        next(index for index in range(20) if splits[f"a {index}"] == split)
+        for split in ("training", "held_out")
+    ]
+    store_rows(tmp_path, *((index, "", f"a {index}", VOID, 2) for index in pair))
+    link_numbers(tmp_path, *pair)
+    signed = zip(numbers, pair, strict=True)
+    store_rows(tmp_path, *((pair[n - 1], "", f"a {index}", "final", 3) for n, index in signed))
+    assert read_splits(tmp_path).items() < splits.items()
+    assert len(read_splits(tmp_path)) == len(splits) - 2

@@ -45,6 +45,12 @@ _MAY_BE_STORED = """(EXISTS (SELECT 1 FROM notes WHERE id_digest = staged.key)
 _SELECT_LINKED_UNITS = f"""
 SELECT DISTINCT successor_id FROM units WHERE successor_id IS NOT NULL AND +successor_id IN (
     SELECT {_UNIT} FROM staged WHERE id_digest IS NULL)"""
+# A new note without an identifier may have been retracted under another number of unit ?1.
+_INHERIT_LINKED_SPLITS = """
+UPDATE notes SET is_held_out = (SELECT former.is_held_out FROM units CROSS JOIN units AS former
+    ON former.digest = CAST(notes.text_digest || units.digest AS BLOB)
+    WHERE units.unit_id = ?1 OR units.successor_id = ?1)
+WHERE unit_id = ?1 AND +is_held_out IS NULL AND +id_digest IS NULL"""
 
 
 class NoteUpdater:
@@ -81,6 +87,7 @@ class NoteUpdater:
                     tables.execute("DELETE FROM current_rows WHERE row_id = ?", (row.row_id,))
             self._add_notes(source)
         for (unit_id,) in tables.execute(_SELECT_LINKED_UNITS).fetchall():
+            tables.execute(_INHERIT_LINKED_SPLITS, (unit_id,))
             self._counts.retracted_count += retract_linked_copies(tables, unit_id)
         for row in self._stage.read_rows("unreadable_rows CROSS JOIN staged USING (row_id)"):
             if tables.find_note("id_digest = ?", row.key):

@@ -163,6 +163,9 @@ class NoteTables:
         elif self._mark_if_withheld(note):
             for digest in (note.text_digest, note.text_digest + note.patient):
                 self.retain_split(digest, note.is_held_out)
+        elif note.patient and note.is_held_out is not None:
+            # A later link may give its patient the other split.
+            self.retain_split(note.text_digest + note.patient, note.is_held_out)
         self.delete_note(note)
 
     def publish_changes(self) -> int:
