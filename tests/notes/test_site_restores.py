@@ -166,7 +166,7 @@ def test_restore_after_a_removal_in_another_directory_is_noticed(
         run_remove(private_site, "--patient=other")
         with pytest.raises(ConfigurationError, match="--confirm-restore"):
             read_notes(private_site)
-    run_data_command("erase", private_site / "out", "--confirm-restore")
+    assert run_data_command("erase", private_site / "out", "--confirm-restore")["error"] is None
     assert "<kept>" in read_notes(private_site)
 
 
@@ -192,6 +192,16 @@ def test_backup_beside_the_notes_is_no_restore(private_site, has_removal):
     shutil.rmtree(private_site / "state")
     for _ in range(2):
         assert len(read_notes(private_site)) == 2
+
+
+def test_change_of_mode_with_a_second_directory_is_no_restore_after_an_import(private_site):
+    run_remove(private_site, "--patient=eAbC3")
+    shutil.copytree(private_site / "out", private_site / "out.backup")
+    for path in private_site.rglob("*"):
+        path.chmod(path.stat().st_mode | 0o040)
+    for _ in range(2):
+        assert run_prepare(private_site, "a.csv", None)["error"] is None
+        assert read_notes(private_site) == ["<kept>"]
 
 
 def test_restore_of_the_lists_alone_questions_no_intact_store(private_site):

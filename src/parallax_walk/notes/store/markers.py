@@ -57,9 +57,19 @@ def has_latest_marker(store: NotesDatabase) -> bool:
 def is_restored_after_marker(path: Path, directory: Path) -> bool:
     """Whether `path` was created after the marker in `directory`, and has older content."""
     with contextlib.suppress(OSError):
-        marker_ns = max(map(_read_birth_time_ns, _list_markers(directory)), default=0)
+        marker_ns = _read_marker_time_ns(directory)
         return max(marker_ns, path.stat().st_mtime_ns) < _read_birth_time_ns(path)
     return False
+
+
+def is_changed_after_marker(path: Path, directory: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return _read_marker_time_ns(directory) < path.stat().st_ctime_ns
+    return False
+
+
+def _read_marker_time_ns(directory: Path) -> int:
+    return max(map(_read_birth_time_ns, _list_markers(directory)), default=0)
 
 
 def _list_markers(directory: Path) -> list[Path]:

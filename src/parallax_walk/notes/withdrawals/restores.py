@@ -18,7 +18,11 @@ from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.digests import KEY_BYTES, KEY_FILE_NAME
 from parallax_walk.notes.store.database import DATABASE_NAME, NotesDatabase
-from parallax_walk.notes.store.markers import MARKER_SETTING, has_latest_marker
+from parallax_walk.notes.store.markers import (
+    MARKER_SETTING,
+    has_latest_marker,
+    is_changed_after_marker,
+)
 from parallax_walk.notes.store.writer import StoreWriter
 from parallax_walk.notes.withdrawals.entries import Kind
 from parallax_walk.notes.withdrawals.removal_times import has_foreign_removal
@@ -92,11 +96,16 @@ def _has_restored_sibling(store: NotesDatabase, paths: set[Path], intact_paths: 
 
     A removal in that directory was in no other file than the lists and copies among `paths`.
     """
-    store_path = store.directory / DATABASE_NAME
-    if intact_paths != {store_path} or not any(map(_is_backdated, paths - intact_paths)):
+    if intact_paths != {store.directory / DATABASE_NAME} or not has_latest_marker(store):
         return False
+
+    def is_restored(path: Path) -> bool:
+        # The command that created the marker has judged every earlier change.
+        return is_changed_after_marker(path, store.directory) and _is_backdated(path)
+
     with contextlib.suppress(OSError):
-        return any(map(_is_backdated, store.directory.absolute().parent.glob(f"*/{DATABASE_NAME}")))
+        siblings = store.directory.absolute().parent.glob(f"*/{DATABASE_NAME}")
+        return any(map(is_restored, paths - intact_paths)) and any(map(is_restored, siblings))
     return False
 
 
