@@ -10,10 +10,14 @@ from contextlib import contextmanager
 
 # A worker that is still in a step this long after the deadline is killed.
 DEADLINE_GRACE_S = 2.0
+# A planned wait wakes its thread this often, because the node kills a worker that stays asleep.
+WAKEUP_INTERVAL_S = 0.5
 
 
 def sleep_until(deadline: float) -> None:
-    time.sleep(max(0.0, deadline - time.monotonic()))
+    while (remaining_s := deadline - time.monotonic()) > WAKEUP_INTERVAL_S:
+        time.sleep(WAKEUP_INTERVAL_S)
+    time.sleep(max(0.0, remaining_s))
 
 
 class PassTimer:

@@ -7,6 +7,7 @@ import traceback
 from pathlib import Path
 
 from parallax_walk.errors import ParallaxError
+from parallax_walk.training.padding import WAKEUP_INTERVAL_S
 from parallax_walk.workers.messages import Message, encode_frame, pop_message
 
 _READ_SIZE = 1 << 16
@@ -44,6 +45,7 @@ class WorkerChannel:
             remaining_s = max(0.0, deadline - time.monotonic())
             # Linux may extend a select timeout by 0.1%, so a long wait ends with a short one.
             timeout_s = remaining_s * 0.99 if remaining_s > 0.02 else remaining_s
+            timeout_s = min(timeout_s, WAKEUP_INTERVAL_S)
             if select.select([self._connection], [], [], timeout_s)[0]:
                 return True
             if timeout_s == remaining_s:
