@@ -45,6 +45,15 @@ The two questions with true times are the cost of `bugs/replacing-directory-drop
 
 **Cost.** 636 feeds whose presumed order was right now ask, against 1,204 in which a question replaces a wrong result. Apart from those two, each has a missing or future version or an earlier answer, or reinserts a note without a version.
 
+A modeled year without versions asked 2 and 3 times for two seeds, as with 0.6.0, and ended equal to a clean export.
+`compare_importers` with 200,000 CSV notes, alternately on a machine with a load near 45, at `20eb9e2a`. Seconds:
+
+| | 0.6.0 | New |
+|---|---|---|
+| First import | 16.3, 17.0, 16.2 | 14.5, 15.4, 16.7 |
+| Night | 1.9, 1.6, 1.8 | 1.8, 1.6, 1.8 |
+| Full export again | 12.2, 12.9, 14.3 | 14.1, 14.5, 14.6 |
+
 ## What stays
 
 Each has an expected failure in `tests/notes/test_unseen_rows.py` or `test_kept_retractions.py`.

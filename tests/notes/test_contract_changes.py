@@ -169,3 +169,14 @@ def test_directory_column_of_a_file_without_columns_is_not_ignored_unasked(
     for answer in ([f"--ignore-column={column}"], []):
         assert run_unanswered(tmp_path, "letters", None, *options, *answer)["error"] is None
     assert read_all_notes(tmp_path) == ["a"]
+
+
+def test_advice_about_a_directory_column_leaves_a_table_its_patients(tmp_path):
+    (path := tmp_path / "export/letters/mrn=78/a.txt").parent.mkdir(parents=True)
+    path.write_text("a")
+    (tmp_path / "export/b.csv").write_bytes(encode_rows(("mrn", "text"), (1, "b")))
+    assert "in a run of their own" in run_unanswered(tmp_path, "export", None)["error"]
+    assert run_unanswered(tmp_path, "export/letters", None, "--ignore-column=mrn")["error"] is None
+    assert run_unanswered(tmp_path, "export", None)["error"] is None
+    run_data_command("remove", tmp_path / "out", "--patient=1")
+    assert read_all_notes(tmp_path) == ["a"]

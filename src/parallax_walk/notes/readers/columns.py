@@ -102,8 +102,9 @@ def open_source_without_columns(kind: SourceKind, file: SourceFile) -> Source:
             ) not in ignored_names:
                 raise SourceFileError(
                     f"a directory of this {kind} file holds the {role} column, which only tables "
-                    "and JSON objects can have; export the notes as such rows, or pass "
-                    "--ignore-column NAME once to import the files without it"
+                    "and JSON objects can have; export the notes as such rows. To do without it, "
+                    "import these files once in a run of their own with --ignore-column NAME, "
+                    "because that option also applies to every table of its run"
                 )
     return source
 
