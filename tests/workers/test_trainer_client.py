@@ -27,7 +27,7 @@ from parallax_walk.errors import WorkerError
 from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.training.replay import evaluate_loss, replay_visit
 from parallax_walk.waiting import wait_until
-from parallax_walk.workers import load_watchdog, trainer_client, visit_runner
+from parallax_walk.workers import connection, load_watchdog, trainer_client, visit_runner
 from parallax_walk.workers.priority import EARLY_VISIT_NICENESS
 from tests.admin.consortia import run_command
 from tests.workers.worker_setup import (
@@ -226,6 +226,27 @@ def test_stopped_worker_fails_its_visit_before_the_deadline_and_is_replaced(
                 await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, TIMEOUT_S)
             await wait_until(lambda: trainer.is_ready and not worker.is_running())
             await train_and_replay(trainer, INITIAL_WEIGHTS)
+
+    asyncio.run(run())
+
+
+def test_worker_that_idles_after_its_visit_is_not_killed(fork_server, monkeypatch):
+    async def run():
+        has_stalled = asyncio.Event()
+
+        async def wait_for_stall(*_):
+            return await has_stalled.wait()
+
+        async with start_trainer(fork_server.create_config()) as trainer:
+            await fork_server.wait_for_worker_count(0)
+            monkeypatch.setattr(connection, "wait_for_visit_failure", wait_for_stall)
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+            (worker,) = fork_server.list_workers()
+            has_stalled.set()
+            await asyncio.sleep(0)
+            has_stalled.clear()
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+            assert fork_server.list_workers() == [worker]
 
     asyncio.run(run())
 
