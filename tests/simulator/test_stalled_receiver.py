@@ -112,3 +112,20 @@ def test_receiver_without_the_diff_does_not_wait_for_the_downloads_of_later_rece
         neighbor == site and isinstance(message, SnapshotChunk)
     )
     assert simulation.loop.run_until(lambda: record.hash in checker.saved, 12)
+
+
+def test_receiver_keeps_the_diff_of_an_update_whose_token_it_missed():
+    simulation = create_large_simulation(depth=4)
+    record, checker = intercept_token(simulation), simulation.checker
+    site = record.next_holder.site
+    engine = simulation.hosts[site].engine
+    # A diff is stored only beside its parent's record, and later weights would release it.
+    engine.diff_log.observe_records([checker.proposed[record.parent_hash]])
+    engine.weights.files.save = engine.weights.files.save_snapshot = lambda *_, **__: None
+    simulation.hosts[site].trainer.is_ready = lambda: False
+    simulation.set_isolated([site], True)
+    simulation.loop.run_for(8)
+    simulation.set_isolated([site], False)
+    assert simulation.loop.run_until(lambda: record.hash in checker.saved, 20)
+    simulation.loop.run_for(5)
+    assert engine.weights.files.has_diff(record.weights_hash)

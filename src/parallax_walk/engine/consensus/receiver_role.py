@@ -162,6 +162,8 @@ class ReceiverRole:
     def _observe_missed_token(self, origin: int, message: MissedToken) -> None:
         record, parent = message.entry.record, message.parent
         if record.hash in self._replica.state.pending_saves:
+            # No other message may have named the record, and only labeled diffs are kept.
+            self._replica.add_label(create_label(record, record))
             if parent is not None and parent.hash == record.parent_hash:
                 self._log.observe_records([parent])
             self._context.request_poll()
