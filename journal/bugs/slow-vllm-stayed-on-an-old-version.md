@@ -16,3 +16,6 @@ Until the newest step is loaded, the `--keep` highest loaded steps stay, and the
 **Cost.** The directory holds up to twice `--keep` versions and two more. A slow vLLM skips the versions that are published during a load, as in 0.6.0.
 
 **Tests.** `test_vllm_advances_although_each_load_outlasts_the_retention` and `test_loaded_version_keeps_its_directory_while_the_list_hangs` in `tests/serving/test_follower_sites.py`.
+
+**After a restart.** An independent test of this fix found that a restarted follower deleted the loaded directories while the first list was slow. It now counts every directory of the earlier process as used until that list arrives.
+The test is `test_loaded_version_keeps_its_directory_while_the_list_hangs`.

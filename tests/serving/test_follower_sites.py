@@ -218,12 +218,18 @@ def test_vllm_advances_although_each_load_outlasts_the_retention(
             assert list_steps(tmp_path) == [step, step + 20]
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_loaded_version_keeps_its_directory_while_the_list_hangs(
-    start_server, tmp_path, vllm, monkeypatch
+    start_server, tmp_path, vllm, monkeypatch, is_restarted
 ):
     server, engine = start_server(), VllmServer(vllm.url, "vllm-key", tmp_path)
+    if is_restarted:
+        with open_follower(Client(server.url), tmp_path, 1, vllm=engine) as follower:
+            poll_sites(follower)
+        engine = VllmServer(vllm.url, "vllm-key", tmp_path)
     with open_follower(Client(server.url), tmp_path, 1, vllm=engine) as follower:
-        poll_sites(follower)
+        if not is_restarted:
+            poll_sites(follower)
         monkeypatch.setattr(vllm_module, "RESPONSE_TIMEOUT_S", 0)
         vllm.hung_path = "/v1/models"
         publish_versions(server.backend, 20, 30)

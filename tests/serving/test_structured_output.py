@@ -50,9 +50,11 @@ def test_clients_get_valid_objects_from_a_random_model(start_server, tmp_path):
     (tmp_path / "schema").write_text(json.dumps(Dose.model_json_schema()), "utf-8-sig")
     command = ["query", "Dose:", "--url", server.url, "--schema", str(tmp_path / "schema")]
     assert Dose.model_validate_json(CliRunner().invoke(app, command).stdout).mg >= 1
-    for arguments in (["--max-tokens", "5"], ["--max-tokens", "5", "--json"]):
-        with pytest.raises(ConfigurationError, match="incomplete"):
-            CliRunner().invoke(app, [*command, *arguments], catch_exceptions=False)
+    with pytest.raises(ConfigurationError, match="incomplete"):
+        CliRunner().invoke(app, [*command, "--max-tokens", "5"], catch_exceptions=False)
+    result = CliRunner().invoke(app, [*command, "--max-tokens", "5", "--json"])
+    assert result.exit_code == 1 and "incomplete" in result.stderr
+    assert json.loads(result.stdout)["finish_reason"] == "length"
 
     # Only the second step shows that no text can satisfy this schema.
     cycle = create_format(

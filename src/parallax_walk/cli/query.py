@@ -108,7 +108,12 @@ def query_model(
         version = f"run {answer.run}, step {answer.step}, weights {answer.weights_hash[:12]}"
         typer.echo(f"[{version}, {answer.url}]", err=True)
     if schema_path and answer.finish_reason == "length":
-        raise ConfigurationError("the JSON is incomplete; raise --max-tokens, or bound the schema")
+        message = "the JSON is incomplete; raise --max-tokens, or bound the schema"
+        if not as_json:
+            raise ConfigurationError(message)
+        # Standard output already has its one JSON document.
+        options.print_text(f"error: {message}", err=True)
+        raise typer.Exit(1)
 
 
 def print_warning(message: str) -> None:

@@ -83,6 +83,9 @@ class Follower:
             except msgspec.DecodeError as error:
                 raise ConfigurationError(f"{self._state_path} is damaged: {error}") from None
         self._withdrawn_steps |= self._state.withdrawn_steps
+        if vllm is not None:
+            # Until its first list, the server may use any directory of an earlier process.
+            vllm.used_steps |= self._state.created_steps
 
     def deliver_versions(self) -> Iterator[int]:
         """Yield each new step once `latest` names it. A first run starts at the newest version.
