@@ -7,3 +7,5 @@
 - A regression: The first message advised `--ignore-column` for the whole run. An independent test followed it, and a new table in that run lost its patients. It now advises a separate run.
 - Cost: A site that imports letters below `mrn=78/` is asked once for `--ignore-column`.
 - Test: `test_directory_column_of_a_file_without_columns_is_not_ignored_unasked` in `tests/notes/test_contract_changes.py`.
+
+An independent test of this fix found that `--patient-column ''` passed once, but that the next night was refused. That answer is now stored like `--ignore-column`: `test_empty_role_option_is_remembered_for_a_directory_column`.

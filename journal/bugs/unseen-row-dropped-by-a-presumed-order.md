@@ -14,3 +14,6 @@
 **Cause.** The store knew a note's former texts, but not its former rows. So an answer or a presumed order that suited a repeated row also discarded a new one.
 
 **Fix and cost.** See [`unseen-rows.md`](../unseen-rows.md). The tests are in `tests/notes/test_unseen_rows.py`, `test_unreliable_versions.py` and `test_random_feeds.py`.
+
+**A further cost,** from an independent test of this fix. The first export after an upgrade asks once if it amends a note that 0.6.0 saw without a version and then with one, because that release's history lacks the stored text.
+Counting that text as seen ends the question, but by reading it would drop a return to the text unasked. So the question stays, and the changelog has the answer.

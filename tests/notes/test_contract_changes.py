@@ -180,3 +180,11 @@ def test_advice_about_a_directory_column_leaves_a_table_its_patients(tmp_path):
     assert run_unanswered(tmp_path, "export", None)["error"] is None
     run_data_command("remove", tmp_path / "out", "--patient=1")
     assert read_all_notes(tmp_path) == ["a"]
+
+
+def test_empty_role_option_is_remembered_for_a_directory_column(tmp_path):
+    (path := tmp_path / "letters/mrn=78/a.txt").parent.mkdir(parents=True)
+    path.write_text("a")
+    for options in (["--patient-column="], []):
+        assert run_unanswered(tmp_path, "letters", None, *options)["error"] is None
+    assert read_all_notes(tmp_path) == ["a"]

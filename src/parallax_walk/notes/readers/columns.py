@@ -94,12 +94,14 @@ def open_source_without_columns(kind: SourceKind, file: SourceFile) -> Source:
     for role in ("status", "patient", "note_id") if kind == SourceKind.TEXT else ("status",):
         given = getattr(options, f"{role}_column")
         stored_names = [item.columns.get(role, "") for item in file.sources.list_candidates()]
-        role_names = set(map(fold_name, stored_names if given is None else [given]))
+        role_names = set(map(fold_name, [given] if given else stored_names))
         for name in file.partition_values:
-            is_default = given is None and find_default_name(name, role)
-            if (is_default or fold_name(name) in role_names) and fold_name(
-                name
-            ) not in ignored_names:
+            has_role = fold_name(name) in role_names or (
+                not given and find_default_name(name, role)
+            )
+            if has_role and given == "":
+                ignored_names.add(fold_name(name))
+            elif has_role and fold_name(name) not in ignored_names:
                 raise SourceFileError(
                     f"a directory of this {kind} file holds the {role} column, which only tables "
                     "and JSON objects can have; export the notes as such rows. To do without it, "
