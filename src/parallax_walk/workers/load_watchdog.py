@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import time
 from collections.abc import Callable
 
 import psutil
@@ -14,6 +15,8 @@ STALL_TIMEOUT_S = 60.0
 MIN_CPU_S = 0.05
 MIN_WAKEUP_COUNT = 30
 LOAD_TIMEOUT_S = 12 * 3600.0
+# The interval of the checks of a deadline. One that is this late shows a suspension of the node.
+DEADLINE_CHECK_INTERVAL_S = 1.0
 
 
 async def wait_for_load_failure(get_process_id: Callable[[], int | None]) -> str:
@@ -33,6 +36,20 @@ async def wait_for_visit_failure(get_process_id: Callable[[], int | None], sleep
         await _wait_for_stall(get_process_id, timeout_s, math.inf)
         if await asyncio.to_thread(_read_cpu_seconds, get_process_id()):
             return f"used no CPU time for {timeout_s:g} s of a visit"
+
+
+async def wait_for_running_time(duration_s: float) -> None:
+    """Sleep for `duration_s` without counting suspensions, so that a healthy worker outlives one.
+
+    At least one interval follows a suspension, in which a result that has arrived is read.
+    """
+    while duration_s > 0:
+        started_at, sleep_s = time.monotonic(), min(duration_s, DEADLINE_CHECK_INTERVAL_S)
+        await asyncio.sleep(sleep_s)
+        if (elapsed_s := time.monotonic() - started_at) < sleep_s + DEADLINE_CHECK_INTERVAL_S:
+            duration_s -= elapsed_s
+        else:
+            duration_s = max(duration_s - sleep_s, DEADLINE_CHECK_INTERVAL_S)
 
 
 async def _wait_for_stall(

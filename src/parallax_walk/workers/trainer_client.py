@@ -19,6 +19,7 @@ from parallax_walk.training.depth_control import Origin
 from parallax_walk.training.padding import DEADLINE_GRACE_S
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.connection import WorkerConnection
+from parallax_walk.workers.load_watchdog import wait_for_running_time
 from parallax_walk.workers.messages import (
     Failed,
     Finished,
@@ -60,10 +61,10 @@ class TrainerClient:
         self._runner: VisitRunner | None = None
         self._prepared: Prepare | None = None
         self._callback: VisitCallback | None = None
-        self._watchdog: asyncio.TimerHandle | None = None
+        self._watchdog: asyncio.Task[None] | None = None
         self._stall_watchdog: asyncio.Task[None] | None = None
         # The watchdog of the oldest cancelled visit, until the worker shows that it has not hung.
-        self._cancelled_watchdog: asyncio.TimerHandle | None = None
+        self._cancelled_watchdog: asyncio.Task[None] | None = None
         self._held_out_loss: float | None = None
         self._restart_delay_s = MIN_RESTART_DELAY_S
         self._restart_timer: asyncio.TimerHandle | None = None
@@ -161,13 +162,7 @@ class TrainerClient:
             )
             self._callback, self._visit_privacy, self._prepared = callback, settings.privacy, None
             self._is_visit_outdated = False
-            self._watchdog = loop.call_later(
-                deadline_s + DEADLINE_GRACE_S,
-                runner.connection.fail,
-                f"the trainer worker was killed {DEADLINE_GRACE_S} s after the visit deadline; "
-                "if this repeats, raise walk.visit_deadline_s, or lower training.batch_size or "
-                "training.sequence_length",
-            )
+            self._watchdog = loop.create_task(_enforce_deadline(runner.connection, deadline_s))
             sleep_s = self._config.worker.min_visit_s
             self._stall_watchdog = loop.create_task(runner.connection.watch_visit(sleep_s))
 
@@ -376,3 +371,12 @@ class TrainerClient:
         if self._callback is not None:
             asyncio.get_running_loop().call_soon(self._callback, WorkerError(reason))
             self._callback = None
+
+
+async def _enforce_deadline(connection: WorkerConnection, deadline_s: float) -> None:
+    await wait_for_running_time(deadline_s + DEADLINE_GRACE_S)
+    connection.fail(
+        f"the trainer worker was killed {DEADLINE_GRACE_S} s after the visit deadline; if this "
+        "repeats, raise walk.visit_deadline_s, or lower training.batch_size or "
+        "training.sequence_length"
+    )
