@@ -29,7 +29,7 @@ spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
       # The node limits its own stop, so this only ends one that hangs.
-      terminationGracePeriodSeconds: 1800
+      terminationGracePeriodSeconds: 3600
       # The pod's first process then reaps exited workers.
       shareProcessNamespace: true
       securityContext:

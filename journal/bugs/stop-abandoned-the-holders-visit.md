@@ -10,6 +10,6 @@ It abandons the visit as soon as the reachable members are no witness quorum, as
 
 On five real nodes with visits of 4 s, three stops 1 s into a visit each wrote `skip` and took 1.0 to 1.1 s. They now write `update` and take 4.1 to 4.2 s, with no regeneration.
 
-**Cost.** The holder's stop takes up to one visit longer. A supervisor that kills it earlier causes a regeneration; the shipped units allow 30 minutes.
+**Cost.** The holder's stop takes up to one visit longer. A supervisor that kills it earlier causes a regeneration; the shipped units now allow an hour instead of 30 minutes, because rows of 4,096 tokens have a deadline of 2,097 s.
 
 **Tests.** `tests/simulator/test_stopped_holder.py`, whose expected failure now passes.
