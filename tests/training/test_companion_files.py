@@ -37,3 +37,11 @@ def test_first_file_keeps_the_names_of_earlier_releases(tmp_path, other_name):
         claim_companion_names(path)
     assert get_companion_path(first, ".enrolment.toml") == expected
     assert get_companion_path(second, ".enrolment.toml") != expected
+
+
+def test_budget_files_that_were_renamed_together_stay_together(tmp_path):
+    claim_companion_names(tmp_path / "budget.sqlite")
+    (tmp_path / "budget.owner").rename(tmp_path / "task.owner")
+    claim_companion_names(path := tmp_path / "task.sqlite")
+    assert get_companion_path(path, ".declaration") == tmp_path / "task.declaration"
+    assert ".own." in get_companion_path(tmp_path / "task.other", ".declaration").name

@@ -25,7 +25,8 @@ def claim_companion_names(budget_path: Path) -> None:
 def get_companion_path(budget_path: Path, suffix: str) -> Path:
     with contextlib.suppress(OSError):
         owner = budget_path.with_suffix(_OWNER_SUFFIX).read_bytes()
-        if owner != os.fsencode(budget_path.name):
+        # The files may have been renamed together, which keeps only their extensions.
+        if Path(os.fsdecode(owner)).suffix != budget_path.suffix:
             return budget_path.with_name(f"{budget_path.name}.own{suffix}")
     return budget_path.with_suffix(suffix)
 
