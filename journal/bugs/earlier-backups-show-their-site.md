@@ -17,5 +17,6 @@ In directories that four real 0.6.0 nodes wrote, after kills, a clean stop and a
 **Cost.** One read of the reservations at the first start after the upgrade.
 
 **Limit.** A directory whose database is unreadable, or whose site never proposed and never had a reservation, shows no owner.
+Its copy of the budget may be the site's own last one, so ignoring it could refund budget.
 
-**Tests.** `tests/node/test_state_owner.py`. Its expected failure had a copy of the budget beside a database without reservations, which no node that has trained leaves. It now stores the reservations too, and requires the refusal.
+**Tests.** `tests/node/test_state_owner.py`. The former expected failure now stores the reservations too, and requires the refusal. Without them it remains one.

@@ -22,6 +22,7 @@ from parallax_walk.storage.layout import get_reservation_key
 from parallax_walk.storage.state_directory import StateDirectory
 from parallax_walk.storage.state_owner import OWNER_FILE_NAME
 from tests.admin.consortia import create_consortium
+from tests.simulator.known_violations import check_known_bug, expect_failure
 from tests.training.test_copy_owners import charge_step
 
 
@@ -123,6 +124,18 @@ def test_backup_of_another_site_from_an_earlier_release_adds_no_charge(configs, 
     shutil.rmtree(second.state_directory)
     assert not open_site_budget(second, manifest).files.read_history().charges
     open_and_close_store(first)
+
+
+@expect_failure("without a reservation or a proposal, the directory equals the site's own")
+def test_backup_from_an_earlier_release_without_evidence_adds_no_charge(configs, manifest):
+    first, second = configs
+    start_charged_run(first, manifest)
+    restore_state(first, second)
+    try:
+        open_and_close_store(second)
+    except ConfigurationError:
+        return
+    check_known_bug(not open_site_budget(second, manifest).files.read_history().charges)
 
 
 def test_directory_that_a_site_took_over_under_an_earlier_release_still_opens(configs, manifest):
