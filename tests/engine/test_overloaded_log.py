@@ -1,12 +1,14 @@
 """A log that is only late must neither lose its place nor add work for the other acceptors."""
 
 from collections import Counter
+from functools import partial
 
 from parallax_walk.engine.checkpoints.messages import CheckpointRequest, DeltaChunk, StartNotice
 from parallax_walk.engine.log import lag
 from parallax_walk.engine.log.messages import StagedChunk, TokenTail
 from parallax_walk.engine.messages import Propose, WeightsChunk, WeightsRequest
 from parallax_walk.engine.reservations.messages import ReservationRequest
+from parallax_walk.engine.visits.schedule import Schedule
 from parallax_walk.protocol.messages import Commit, Votes
 from parallax_walk.protocol.reservations import Guarantee
 from tests.engine.test_diff_log import Traffic, create_simulation, cut_off_log, list_keepers
@@ -74,6 +76,27 @@ def test_sites_leave_an_acceptor_whose_log_is_behind_without_a_timeout():
     assert set(timeouts) <= {source}
 
 
+def delay_checkpoints(simulation, min_distance, delay_s):
+    """Delay the chunks for sites at `min_distance` or more, and return a set that collects them.
+
+    A site that is late in one round and early in the next gets its checkpoint close to its turn.
+    """
+    sites = set()
+
+    def receive_chunk(host, handler, origin, chunk):
+        schedule = Schedule(host.engine.context, host.engine.replica.latest.chain.entries[-1])
+        if (schedule.get_distance(host.site) or 0) >= min_distance:
+            sites.add(host.site)
+            simulation.loop.call_later(delay_s, host, handler, origin, chunk)
+        else:
+            handler(origin, chunk)
+
+    for host in simulation.hosts.values():
+        handlers = host.engine.context.network._handlers
+        handlers[DeltaChunk] = [partial(receive_chunk, host, x) for x in handlers[DeltaChunk]]
+    return sites
+
+
 def test_site_waits_for_a_late_checkpoint_while_its_turn_is_far():
     simulation = create_simulation(24, depth=18, link_offsets=LINK_OFFSETS)
     simulation.checker.eligibility.slowness.has_hidden_fault = True
@@ -83,8 +106,10 @@ def test_site_waits_for_a_late_checkpoint_while_its_turn_is_far():
     simulation.loop.run_for(20)
     timeouts = record_events(simulation, "fetch_timed_out")
     arrivals = delay_messages(simulation, simulation.sites, StartNotice, 0.0)
-    delay_messages(simulation, simulation.sites, DeltaChunk, 3.0)
-    simulation.loop.run_for(8)
+    delayed_sites = delay_checkpoints(simulation, min_distance=12, delay_s=3.0)
+    simulation.loop.run_for(5)
+    assert simulation.loop.run_until(lambda: len(delayed_sites) >= 4, 15)
+    simulation.loop.run_for(3)
     assert arrivals and not timeouts
 
 

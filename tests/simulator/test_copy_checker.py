@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.log.backup_messages import SnapshotNotice
 from parallax_walk.testbed.simulator import copies
 from parallax_walk.testbed.simulator.copies import (
     REPAIR_TIME_S,
@@ -17,6 +18,7 @@ from parallax_walk.testbed.simulator.large_schedule import draw_large_schedule, 
 from parallax_walk.testbed.simulator.log_loss import wait_for_backups
 from parallax_walk.testbed.simulator.runner import run_schedule
 from parallax_walk.testbed.simulator.schedule import RESOURCE_KINDS
+from tests.engine.test_retries_under_load import delay_messages
 from tests.simulator.known_violations import (
     check_known_bug,
     check_known_bug_with_seeds,
@@ -167,19 +169,33 @@ def test_recovery_keeps_the_saves_of_the_only_site_with_a_disk():
     assert sites and recover_with_one_disk(simulation, record, sites[0])
 
 
+def wait_for_due_receiver(simulation, notices):
+    """Return the next round's record whose receiver is outside the log and had no recent snapshot.
+
+    The snapshots must spread, so a site gets another only after half of those sites have had one.
+    """
+    for _ in range(60):
+        count = len(notices)
+        assert simulation.loop.run_until(lambda count=count: len(notices) > count, 20)
+        record, sites = notices[count][2].committed.anchor, list_backup_sites(simulation)
+        recent_sites = [site for site, _, _ in notices[:count][-(len(sites) // 2) :]]
+        site = record.next_holder.site
+        if record.visit and site in sites and site not in recent_sites:
+            return record
+    pytest.fail("no receiver was due for a snapshot in 60 rounds")
+
+
 def test_recovery_keeps_a_save_on_the_disk_of_its_receiver_alone():
-    """With one update a round, most receivers outside the log get the weights of their saves."""
-    simulation, results = create_simulation(), {}
+    """A round's receiver outside the log gets the weights, unless it had a recent snapshot."""
+    simulation = create_simulation()
     simulation.get_visit_s = lambda site: 4.0
-    simulation.wait_for_saves(6)
-    for _ in range(30):
-        simulation.wait_for_saves(1)
-        record = max(simulation.checker.saved.values(), key=lambda item: item.step)
-        if (site := record.next_holder.site) in list_backup_sites(simulation):
-            disk = simulation.machines[site].disk
-            results[record] = copies.has_synced_weights(disk, record.weights_hash)
-    assert sum(results.values()) > len(results) / 2
-    record = [item for item, has_weights in results.items() if has_weights][-1]
+    notices = delay_messages(simulation, simulation.sites, SnapshotNotice, 0.0)
+    assert simulation.loop.run_until(lambda: len(notices) >= SITE_COUNT // 2, 60)
+    for _ in range(8):
+        record = wait_for_due_receiver(simulation, notices)
+        assert simulation.loop.run_until(lambda x=record: x.hash in simulation.checker.saved, 10)
+        disk = simulation.machines[record.next_holder.site].disk
+        assert copies.has_synced_weights(disk, record.weights_hash)
     assert recover_with_one_disk(simulation, record, record.next_holder.site)
 
 
