@@ -6,6 +6,7 @@ from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.inputs import AcceptLatest, InstallManifest, ReceiveProposal
 from parallax_walk.protocol.messages import Votes
+from parallax_walk.protocol.outputs import SendVotes
 from parallax_walk.protocol.records import Ballot, Kind
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -51,3 +52,30 @@ def test_delayed_vote_is_sent_unless_a_recovery_replaced_its_state(
 
     votes = [item for item in sent_messages if isinstance(item, Votes) and item.ballot == ballot]
     assert len(votes) == expected_vote_count
+
+
+@pytest.mark.parametrize("has_replacement", [False, True])
+def test_delayed_vote_is_sent_unless_the_committee_was_replaced(monkeypatch, has_replacement):
+    simulation = ScriptedSimulation(14, link_offsets=(1, 3))
+    acceptors = simulation.list_acceptors()
+    site = acceptors[0]
+    replica, disk = simulation.hosts[site].engine.replica, simulation.machines[site].disk
+    apply_input, configuration, votes = replica.apply_input, replica.anchor.configuration, []
+
+    def fill_disk_before_vote(event):
+        ready = apply_input(event)
+        disk.is_full |= any(isinstance(item, SendVotes) for item in ready.durable_outputs)
+        return ready
+
+    with monkeypatch.context() as patch:
+        patch.setattr(replica, "apply_input", fill_disk_before_vote)
+        assert simulation.loop.run_until(lambda: replica.writer.storage_error is not None, 10)
+    if has_replacement:
+        simulation.cut_power(acceptors[1:5])
+        simulation.start_sites(acceptors[1:5])
+        assert simulation.loop.run_until(lambda: replica.anchor.configuration > configuration, 60)
+    replica._handlers[SendVotes], disk.is_full = votes.append, False
+    assert simulation.loop.run_until(lambda: replica.writer.storage_error is None, 5)
+
+    records = [simulation.checker.proposed[x] for item in votes for x in item.record_hashes]
+    assert any(item.configuration == configuration for item in records) != has_replacement

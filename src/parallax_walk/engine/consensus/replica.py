@@ -271,14 +271,16 @@ class Replica:
     def _handle_durable_outputs(self, ready: Ready) -> None:
         """Drop the votes and replies of an earlier generation, which may never have been stored.
 
-        The writer stores only the newest state, and a recovery resets what they promise.
+        The writer stores only the newest state, and a recovery resets what they promise. A
+        replacement of the committee does so for votes.
         """
-        is_same_generation = ready.state.anchor.generation == self.anchor.generation
-        self._handle_outputs(
-            output
-            for output in ready.durable_outputs
-            if is_same_generation or not isinstance(output, SendVotes | AnswerCall)
-        )
+        anchor = ready.state.anchor
+        dropped_types: tuple[type[Output], ...] = ()
+        if anchor.generation != self.anchor.generation:
+            dropped_types = (SendVotes, AnswerCall)
+        elif anchor.configuration != self.anchor.configuration:
+            dropped_types = (SendVotes,)
+        self._handle_outputs(x for x in ready.durable_outputs if not isinstance(x, dropped_types))
 
     def _send_votes(self, output: SendVotes) -> None:
         sign, ballot = self._context.host.signer.sign, output.ballot
