@@ -1,9 +1,14 @@
 """No exemption, warning or damaged file turns off a check that it does not concern."""
 
+from contextlib import nullcontext
+
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from parallax_walk.engine.weights.files import WeightFiles
+from parallax_walk.protocol.rejoin import Identity
+from parallax_walk.storage.layout import IDENTITY_KEY
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector
 from parallax_walk.testbed.simulator.interventions import resolve_pauses
@@ -66,3 +71,23 @@ def test_recovery_may_not_reuse_steps_that_no_reader_has_seen(monkeypatch):
     simulation.start_sites(simulation.sites)
     with pytest.raises(ViolationError, match="recover reuses the steps"):
         simulation.run_recover()
+
+
+@pytest.mark.parametrize("is_acknowledged_before_loss", [True, False])
+def test_witness_counts_only_for_what_it_synced_before_it_lost_its_state(
+    is_acknowledged_before_loss,
+):
+    simulation = ScriptedSimulation(5)
+    disks = [machine.disk for machine in simulation.machines]
+    old_values = [disk.synced_values for disk in disks]
+    simulation.wait_for_saves(10)
+    record = max(simulation.checker.saved.values(), key=lambda item: item.slot)
+    for disk, earlier_values in zip(disks, old_values, strict=True):
+        values = disk.synced_values
+        identity = replace(msgpack.decode(values[IDENTITY_KEY], type=Identity), has_lost_state=True)
+        disk.synced_values = values if is_acknowledged_before_loss else earlier_values
+        disk.observe_batch(batch := {IDENTITY_KEY: msgpack.encode(identity)}, [])
+        disk.synced_values = values | batch
+    violation = pytest.raises(ViolationError, match="as witnessed by 0 members")
+    with nullcontext() if is_acknowledged_before_loss else violation:
+        simulation.checker.witnesses.check_quorum(0, record)

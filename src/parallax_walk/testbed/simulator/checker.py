@@ -13,7 +13,7 @@ from parallax_walk.protocol.records import Ballot, Certificate, Kind, LedgerRow,
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.versions import Version
 from parallax_walk.status import RecoveryPlan
-from parallax_walk.storage.layout import ACCEPTOR_KEY, WITNESS_KEY
+from parallax_walk.storage.layout import ACCEPTOR_KEY, IDENTITY_KEY, WITNESS_KEY
 from parallax_walk.testbed.checks.checker import check_age_limits
 from parallax_walk.testbed.simulator.copies import CopyChecker, list_synced_weights
 from parallax_walk.testbed.simulator.disk import CorruptedBlob, SimulatedDisk
@@ -231,6 +231,8 @@ class Checker:
             self._check_promise(site, _STATE_DECODER.decode(stored), _STATE_DECODER.decode(written))
         if WITNESS_KEY in values and WITNESS_KEY in disk.values:
             self.witnesses.check_promise(site, disk.values[WITNESS_KEY], values[WITNESS_KEY])
+        if IDENTITY_KEY in values:
+            self.witnesses.record_identity(site, values[IDENTITY_KEY])
         return [self._rows.setdefault((row.record.hash, row.certificate), row) for row in rows]
 
     def _check_promise(self, site: int, old: AcceptorState, new: AcceptorState) -> None:

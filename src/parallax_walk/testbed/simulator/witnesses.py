@@ -28,6 +28,16 @@ class WitnessChecker:
         self._history = history
         self._machines = machines
         self._manifests = manifests
+        # Each site, with its synced values, at the moment that it found its state to be lost.
+        self._values_before_loss: list[tuple[int, Mapping[str, bytes]]] = []
+
+    def record_identity(self, site: int, written: bytes) -> None:
+        """What `site` synced before it noticed a rollback of its disk was a valid reply."""
+        values = self._machines[site].disk.synced_values
+        stored = values.get(IDENTITY_KEY)
+        was_intact = stored is not None and not _decode_identity(stored).has_lost_state
+        if was_intact and _decode_identity(written).has_lost_state:
+            self._values_before_loss.append((site, values))
 
     def check_quorum(self, site: int, record: Record) -> None:
         """Require a witness quorum for `record`. A disk that has been replaced since counts too."""
@@ -37,6 +47,9 @@ class WitnessChecker:
             for values in (machine.disk.synced_values, *(x.erased_values for x in machine.damages))
             if self._is_witness(values, record)
         }
+        sites.update(
+            x for x, values in self._values_before_loss if self._is_witness(values, record)
+        )
         memberships = self._list_memberships(record)
         if not thresholds.has_threshold(memberships, sites, thresholds.get_witness_count):
             raise ViolationError(
