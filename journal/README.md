@@ -173,6 +173,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [Witness rounds on 600 real nodes](witness-rounds-at-scale.md)
 - [The data plane on 600 real nodes](data-plane-at-scale.md)
 - [Checking release 0.6.0](release-check.md)
+- [Checking release 0.7.0](release-check-0-7-0.md)
 - [Independent promise check of release 0.6.0](release-promise-check.md)
 - [Checking the parts that changed last in 0.6.0](release-changed-parts.md)
 - [The size of the source](source-size.md)

@@ -57,7 +57,7 @@ This test found that [renamed budget files lost their companions](bugs/renamed-b
 | Fix | Commit | Trial | Result |
 |---|---|---|---|
 | [Suspended node](bugs/suspended-node-killed-its-worker.md) | `5c8bb9bc` | 5 members and a deadline of 6 s. The node is stopped for 12 s, once alone and once with its worker | The worker survived both, and a node of `8f5ea7fb` killed it in both. A hung worker was killed after 7.5 s, or 12.1 s if its node was stopped for 5 s |
-| [Renamed budget files](bugs/renamed-budget-files-lost-their-companions.md) | `99b75228` | Two consortia on one notes directory, with `budget.a` and `budget.b`, renamed three times | Each kept its spending, and neither used the other's companions. If only `budget.b` and its companions are renamed, the node ignores those and creates new ones |
+| [Renamed budget files](bugs/renamed-budget-files-lost-their-companions.md) | `99b75228` | Two consortia on one notes directory, with `budget.a` and `budget.b`, renamed three times | Each kept its spending, and neither used the other's companions. If only `budget.b` and its companions are renamed, the node ignored those and created new ones, which was fixed afterwards |
 | [Missed token](bugs/missed-token-diff-was-deleted.md) | `99b75228` | 18 members at depth 6. Nine times, a site is cut off for 8 s just before its turn | Seven saved a missed update. Their disks could always rebuild its weights, so none depended on the fixed label |
 | [Delayed vote](bugs/delayed-vote-outlived-its-committee.md) | `99b75228` | 10 members. 17 times, one acceptor cannot write while four others reboot | The committee was replaced each time. All 995 saves were kept, and the ledgers agree. The votes themselves were not observed |
 

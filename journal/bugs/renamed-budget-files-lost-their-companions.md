@@ -6,6 +6,8 @@
 
 **Fix.** Only the extension is compared. The owner file's own name already has the rest.
 
+A test of that fix renamed only the second of two such files, which then ignored its companions in the same way. An existing companion under the long name now takes precedence.
+
 **Cost.** None.
 
-**Test.** `test_budget_files_that_were_renamed_together_stay_together` in `tests/training/test_companion_files.py`.
+**Test.** `test_budget_files_that_were_renamed_together_stay_together` and the test after it, in `tests/training/test_companion_files.py`.

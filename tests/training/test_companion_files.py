@@ -45,3 +45,11 @@ def test_budget_files_that_were_renamed_together_stay_together(tmp_path):
     claim_companion_names(path := tmp_path / "task.sqlite")
     assert get_companion_path(path, ".declaration") == tmp_path / "task.declaration"
     assert ".own." in get_companion_path(tmp_path / "task.other", ".declaration").name
+
+
+def test_second_budget_file_keeps_its_companions_when_it_is_renamed(tmp_path):
+    claim_companion_names(tmp_path / "budget.a")
+    (marker := get_companion_path(tmp_path / "budget.b", ".declaration")).touch()
+    expected = marker.rename(tmp_path / marker.name.replace("budget", "other"))
+    claim_companion_names(path := tmp_path / "other.b")
+    assert get_companion_path(path, ".declaration") == expected

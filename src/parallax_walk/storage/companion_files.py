@@ -23,11 +23,15 @@ def claim_companion_names(budget_path: Path) -> None:
 
 
 def get_companion_path(budget_path: Path, suffix: str) -> Path:
+    own_path = budget_path.with_name(f"{budget_path.name}.own{suffix}")
     with contextlib.suppress(OSError):
+        # A second budget file keeps these names after it has been renamed with its companions.
+        if own_path.exists():
+            return own_path
         owner = budget_path.with_suffix(_OWNER_SUFFIX).read_bytes()
         # The files may have been renamed together, which keeps only their extensions.
         if Path(os.fsdecode(owner)).suffix != budget_path.suffix:
-            return budget_path.with_name(f"{budget_path.name}.own{suffix}")
+            return own_path
     return budget_path.with_suffix(suffix)
 
 
