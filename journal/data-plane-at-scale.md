@@ -237,9 +237,42 @@ host, with 32 Intel Xeon cores, beside a few small tests. So it does not compare
 
 ## Release 0.6.0
 
-The method is that of the last section. [The manual](../docs/scale.md) has the main figures of these series, and
-[that of depth 0](../docs/benchmarks.md#600-sites) too. This section has the rest. Except at depth 0, release 0.5.0 ran for a shorter time and
+The method is that of the last section. The manual has the main figures [of depth 0](../docs/benchmarks.md#600-sites).
+Except at depth 0, release 0.5.0 ran for a shorter time and
 spread no version. Fixes that landed after `392e7b6a` were not measured.
+
+### Main figures with lookahead
+
+These are measured, with one real process per site on a virtual machine with 32 AMD EPYC cores and 128 GiB. The adapter
+has 16 MB, and privacy and readers are on. A cell lists three runs in order, and [testbed.md](../docs/testbed.md) defines the figures.
+They cover the whole run, with the start of the walk and one version. No run had a violation or dropped a visit.
+A fixed depth shows capacity, not learning.
+
+    python -m benchmarks.handoff.summarize_bench scenarios/consortium-private.json results --duration-s 200
+
+| | Default settings, from step 0 | `--lookahead-depth 128` | `--lookahead-depth 320` |
+|---|---|---|---|
+| Scenario, visit | `consortium-private`, 0.5 s | `consortium-private`, 0.5 s | `fleet-long-visits`, 10 s |
+| Commit, duration | `392e7b6a`, 200 s | `4251fbb8` with patches, 200 s | `392e7b6a`, 190 s |
+| Updates a second | 12.6, 13.4, 13.3 | **19.4, 19.4, 19.5** | 13.4, 12.3, 12.1 |
+| Sites computing at once | **7.5, 7.9, 7.9** | 11.6, 11.6, 11.8 | 148, 136, 133 |
+| The same, second half | 9.7, 10.3, 10.2 | 10.8, 11.1, 11.4 | **173, 151, 158** |
+| MB on all links per update | 8.5, 8.2, 8.4 | 6.6, 6.6, 6.6 | 6.5, 7.4, 7.1 |
+| Core-seconds per update | 1.71, 1.56, 1.61 | 1.47, 1.47, 1.45 | 1.9, 2.1, 2.1 |
+| Reads answered | all | all | all, 99.1%, all |
+| Read p99, s | 1.1, 0.8, 1.1 | 2.1, 1.8, 2.3 | 3.3, 4.5, 2.4 |
+| Version due at 120 s is published at, s | 155, 154, 156 | 172, 169, 169 | 187, 197, 193 |
+| Memory, GB | 54, 54, 55 | 65, 63, 64 | 92, 92, 85 |
+
+One site computing at once is 100% of the *ceiling*, the same visits back to back. The default depth was still rising when its runs ended.
+The middle column was not repeated on the release, and includes [one optimization](#depth-128) that the release lacks.
+In the last column, two versions were published only while the nodes were being stopped.
+
+All sites share the cores, which limit the fixed depths. While the same cores download and check a version, the rate falls by about half with
+short visits, and for 20 s by up to nine tenths with long ones. The testbed [ranks its processes](../docs/testbed.md#link-shaping), and reads depend on that.
+
+Release 0.5.0 ran alternately, for 40 to 60 s and without a version, at its greatest depth of 24. With short visits it saved 6.3 to 6.6 updates
+a second, for 24 to 25 MB and 4.5 core-seconds each. With long visits, 24 to 25 sites computed at once in the second half.
 
 ### Depth 0 again
 

@@ -170,6 +170,11 @@ changed region less often.
 
 ## Release 0.6.0
 
+With the 84 MB adapter and 10 s visits at depth 320, 201 of 600 sites computed at once, for 21.9 MB an update (one run near `2586a15a`, on 24 machines of 8 cores).
+
+Two runs of 600 sites had real power losses at full rate, which drop unsynced writes: of one or two regions, and then of every machine. No promise was violated
+in 13,002 and 12,421 saved updates. A regional loss stopped the saves for at most 8.5 s. After the loss of all, they resumed 13 and 21 s after 60% of the nodes ran again.
+
 ### Questions, written before the runs
 
 The [runs on 32 cores](data-plane-at-scale.md) used 27 to 28 of them and up to 94 of 128 GB, and left three questions.
