@@ -8,3 +8,5 @@ A log of the replies showed that this site's disk had the acknowledgment and an 
 **Fix.** The checker keeps what a disk had synced just before it recorded the loss, as it already did for a disk that was wiped after its reply. What a site acknowledges afterwards still does not count.
 
 **Test.** `test_witness_counts_only_for_what_it_synced_before_it_lost_its_state` in `tests/simulator/test_checker_strictness.py`. The three planted bugs of witness rounds are still caught, and the seed passes.
+
+**Review.** An independent reviewer replayed the seed and agreed. The check would now miss only a reply that is sent after the loss, for an acknowledgment that was synced before it, which is harmless.

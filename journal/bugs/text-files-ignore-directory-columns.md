@@ -9,3 +9,4 @@
 - Test: `test_directory_column_of_a_file_without_columns_is_not_ignored_unasked` in `tests/notes/test_contract_changes.py`.
 
 An independent test of this fix found that `--patient-column ''` passed once, but that the next night was refused. That answer is now stored like `--ignore-column`: `test_empty_role_option_is_remembered_for_a_directory_column`.
+A review of that found that a table with the same column then made the run ask for the option that it had been given. An empty option now answers that question too.

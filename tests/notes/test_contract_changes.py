@@ -182,9 +182,12 @@ def test_advice_about_a_directory_column_leaves_a_table_its_patients(tmp_path):
     assert read_all_notes(tmp_path) == ["a"]
 
 
-def test_empty_role_option_is_remembered_for_a_directory_column(tmp_path):
+@pytest.mark.parametrize("table_texts", [[], ["b"]])
+def test_empty_role_option_is_remembered_for_a_directory_column(tmp_path, table_texts):
+    for text in table_texts:
+        assert run_unanswered(tmp_path, "a.csv", f"mrn,text\n1,{text}\n".encode())["error"] is None
     (path := tmp_path / "letters/mrn=78/a.txt").parent.mkdir(parents=True)
     path.write_text("a")
     for options in (["--patient-column="], []):
         assert run_unanswered(tmp_path, "letters", None, *options)["error"] is None
-    assert read_all_notes(tmp_path) == ["a"]
+    assert read_all_notes(tmp_path) == ["a", *table_texts]

@@ -204,7 +204,8 @@ class RunSources:
         return {
             role
             for role in {"patient", "status"}.difference(contract.columns)
-            if any(
+            if getattr(self.options, f"{role}_column") != ""
+            and any(
                 fold_name(other.columns.get(role, "")) in names for other in self._stored.values()
             )
         }
