@@ -174,6 +174,7 @@ The [documentation](../README.md#documentation) describes today's behavior. [bug
 - [The data plane on 600 real nodes](data-plane-at-scale.md)
 - [Checking release 0.6.0](release-check.md)
 - [Checking release 0.7.0](release-check-0-7-0.md)
+- [Random schedules on the engine of 0.7.0](sweeps-of-0-7-0.md)
 - [Independent promise check of release 0.6.0](release-promise-check.md)
 - [Checking the parts that changed last in 0.6.0](release-changed-parts.md)
 - [The size of the source](source-size.md)

@@ -86,3 +86,30 @@ During a partition, a cut-off region refuses reads without `min_step`.
 
 With the fixes of 0.5.0, at commit `4f67af7`, one such run on an otherwise idle machine with 32 cores reached **88.6%** of the ceiling
 without a violation. The median and mean overhead were 55 and 72 ms. It answered 98.8% of the reads, with a p99 of 399 ms.
+
+## Release 0.6.0 under faults
+
+This runs `fleet-outages` for 720 s. Thirty sites stay down, and no operator acts. Each column is one run of the engine of `392e7b6a`,
+on 32 Intel Xeon cores that other work shared. Neither had a violation.
+
+| | Depth 0 | Default (`auto`) |
+|---|---|---|
+| Share of the ceiling, outages included | 88% | 2,660% |
+| Six sites are wiped: from start to trainable | 3.3 s | 3.1 s |
+| All sites reboot: first save after 60% run again | 26 s | 42 s |
+| The same for a read without `min_step` | 12 s | 11 s |
+| A quorum loses power with 180 sites, or is lost for good: longest time between saves | 12 s | 13 s |
+| Reads answered, outages included | 91.6% | 91.8% |
+
+The restart of all nodes saturates the cores. [The journal](witness-rounds-at-scale.md) has every run.
+
+`consortium-private-faults`: one run of 900 s with default settings at `d79f1dc8`, on the same machine, had no violation.
+
+| | |
+|---|---|
+| Share of the ceiling | 901% |
+| Stall after one kill: median, worst of 8 | 2.8 s, 3.7 s |
+| Longest stall after any other fault | 6.2 s |
+| Longest wait of a site: updates, hops | 1,589, 2,017 |
+| Charged visits that were dropped | 0.8% |
+| Reads answered; p99 | 99.4%; 2.0 s |

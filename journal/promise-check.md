@@ -523,3 +523,23 @@ Three or four at a time on 6 vCPUs of a loaded machine, with 5 to 8 episodes eac
 No recovery dropped a save, and the highest epsilon by Opacus was 7.62 of 8. The runs had 15 renamings, of which
 one was replayed. The earlier list of what is [not checked](#not-checked) stands, except for the restored budget
 file. For that, the check follows the training share only, so a refund of held-out reports would pass.
+
+## Runs before release 0.5.0
+
+These runs, before 0.5.0, were on loopback on a busy machine with 32 cores:
+
+| Commit | Seed | Sites | Episodes | Options | Saves | Recoveries | Violations |
+|---|---|---|---|---|---|---|---|
+| `52a6fe9` | 9105 | 7 | 3 | `--private --lookahead-depth 2 --faults restore_all_sites` | 1,188 | 6 | 0 |
+| `56a3d85` | 9201 | 8 | 10 | `--private` | 1,806 | 4 | 0 |
+| `56a3d85` | 9202 | 7 | 8 | `--private --lookahead-depth 2 --omit-faults set_lookahead` | 976 | 0 | 0 |
+| `56a3d85` | 9203 | 7 | 8 | `--private --upgrade-from` a checkout of 0.4.0 | 337 | 4 | 0 |
+| `0c4a5ef` | 9204 | 8 | 14 | `--private` | 2,293 | 2 | 0 |
+| `0c4a5ef` | 9205 | 7 | 12 | `--adapter-mb 1 --link-mbit-s 20 --lookahead-depth 2` | 2,944 | 5 | 0 |
+
+Seed 9105 restores all sites from backups six times, and its recoveries warned of the loss of 563 saves. Its first run, at `40a6096`,
+ended with [an error of the check itself](bugs/promise-check-declared-during-restore.md), which is corrected.
+
+Seed 9301, with 10 sites, 10 episodes and `--private`, ran on the engine of `f231c7ec`. It had 2,239 saves and no violation of P1 to P6.
+Five sites that had not been restored needed a privacy declaration, which the check then forbade. It now allows
+that where [too few members kept their state](../docs/privacy.md#a-lost-budget-file). The seed passed at `fc45aee9`, with that allowance.

@@ -1,7 +1,7 @@
 # Random schedules on the engine of 0.6.0
 
 The goal was 40,000 schedules on the final engine. At about 6.5 CPU-seconds each they take 72 CPU-hours, and the one machine was shared with runs of 600 nodes.
-[verification.md](../docs/verification.md#results) has the counts that were reached. About 1,500 more ran while the engine changed, and 116 with a new run in every schedule. Each failure was replayed and explained.
+[The last section](#on-the-released-engine) has the counts that were reached. About 1,500 more ran while the engine changed, and 116 with a new run in every schedule. Each failure was replayed and explained.
 
 ## Faults of the engine
 
@@ -35,3 +35,15 @@ One test that failed after a change of the engine had always been lucky in its s
 | `34846408` | 100,000 | 3,750 | 7 | 6 |
 | `cc587eb8` | 110,000 | 2,000 | 5 | 4 |
 | `0835348c` | 140,000 | 1,250 | 0 | 3 |
+
+## On the released engine
+
+| Commit | First seed | Schedules | Failed | Exempt |
+|---|---|---|---|---|
+| `392e7b6a` | 300,000 | 1,850 | 6 | 7 |
+| `474f85b4` | 310,000 | 1,141 | 2 | 3 |
+| `474f85b4` | 350,000 | 468 | 1 | 1 |
+
+Both commits have the released engine, and differ only in the simulator's checker. That is 3,459 schedules, against a goal of 40,000. Another 40 were still running when the sweeps were stopped.
+Seven failures were errors of the simulator or its checker, and those seeds pass now. The other two were bugs of the engine, and are fixed.
+None lost a save, forked or gave a wrong answer.
