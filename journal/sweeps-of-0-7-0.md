@@ -1,11 +1,11 @@
 # Random schedules on the engine of 0.7.0
 
-The goal was 20,000 schedules on the final engine. At 12 CPU-seconds each they need 67 core-hours, and [no change made them cheaper](simulator.md). The one machine also ran the other checks of the release,
+The goal was 20,000 schedules on the final engine. At 12 CPU-seconds each they need 67 core-hours, and [no change made them cheaper](poll-cost.md). The one machine also ran the other checks of the release,
 and was idle for the runs of 600 nodes. So the goal is missed by far: [verification.md](../docs/verification.md#results) has the counts. Every schedule that started also finished, the slowest after 238 CPU-seconds.
 
 | Seeds | What failed | Cause |
 |---|---|---|
-| 1100864, 1100972, 1101089 | An update was older than its depth allows | [A resumed visit forgot its passes](bugs/) |
+| 1100864, 1100972, 1101089 | An update was older than its depth allows | [A resumed visit forgot its passes](bugs/resumed-visit-forgot-its-passes.md) |
 | 1300379 | A receiver deleted the diff of its save | [It had missed its token](bugs/missed-token-diff-was-deleted.md) |
 | 1400474 | A vote rested on no disk | [It outlived its committee](bugs/delayed-vote-outlived-its-committee.md) |
 | 1500298 | A round seemed to lack a witness | [An error of the checker](bugs/checker-forgot-a-witness-that-lost-its-state.md) |
