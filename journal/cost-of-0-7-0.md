@@ -8,6 +8,8 @@ No stored format, wire version or protocol level changed. New fields, messages a
 | Kind | Change | Cost | Basis |
 |---|---|---|---|
 | All | [The releases on 32 cores](full-size-runs.md#from-step-0-with-the-defaults): 600 sites, defaults, the first 200 s, `8f5ea7fb` | A gain: 15.8, 14.1, 16.0 updates a second instead of 12.6, 12.1, 13.3. An update takes 9.2, 9.3, 9.0 MB instead of 8.3, 8.6, 8.5, and a median read 175, 193, 170 ms instead of 159, 163, 163 | Real |
+| | [The same under churn](full-size-runs.md#under-churn): depth 256, `9a23e740` | A gain: 218, 217, 215 sites compute instead of 107, 107, 116. They take 72, 71, 71 GB instead of 53, 58, 59, and the token was regenerated 1, 1, 3 times instead of 1, 0, 0 | Real |
+| | [The importers compared](doubtful-versions.md#verification): 2,000,000 CSV notes, `b3eb6538` | A first import takes 211, 210 s instead of 194, 194, or 8% longer. A repeated export takes 170, 174 s instead of 154, 144, or **16% longer** | Real, one round with all four at once |
 | | [The releases compared](full-size-runs.md#default-settings): 600 sites, defaults, `ad4a6429` | 7.3, 7.8, 7.4 MB an update instead of 6.4, 6.4, 6.6. A median save takes 1.6 s instead of 1.2 to 1.3. The rate shows no change from step 5,400 on: 43.8, 30.9, 36.9 a second against 33.8, 36.7, 34.2 | Real |
 | Rate | [A snapshot for each round](full-size-runs.md#the-two-designs-for-backups), against diffs alone | The median rate of 600 sites is 8% lower, on machines with more steal | Real |
 | | [The same](round-snapshots.md#decision) | 2 to 5%, and 8% in one run with a slow region | Simulated |

@@ -75,6 +75,17 @@ On an otherwise idle machine with 32 vCPUs, four alternating runs imported 2,000
 
 Single pairs range from 0.92 to 1.13. With the instruction count, that puts the cost below a tenth.
 
+After the later fixes of the importer, two processes of each release ran `compare_importers PROGRAM --note-count 2000000 --format csv --run-count 1` on such a machine, all four at the same time. Seconds:
+
+| | 0.6.0 | `b3eb6538` | Ratio of means |
+|---|---|---|---|
+| First import | 194, 194 | 211, 210 | 1.08 |
+| A night's 1% | 16.2, 15.8 | 11.5, 11.3 | 0.71 |
+| The first export again | 154, 144 | 170, 174 | **1.16** |
+
+**The repeated export misses the limit of a tenth,** and the cause was not profiled. All four stored the same units, with at most 410 MB of memory. The nights overlapped different work of the other release, so their ratio shows no gain.
+This is one round of 493 s, without alternation. A second was killed at its timeout of 660 s and left no figures. It kept four cores busy throughout, so both releases were probably slower in it.
+
 A modeled year without versions, at `8f9164e8`, asked twice with either release. At `0e38fd2b`, both asked 2 and 3 times for two seeds, and 3 times for
 each year of nightly snapshots that start with 500 notes, ordered by identifier, by patient or newest first. An import after a removal,
 which hashes the other spellings of each new number, was not timed.

@@ -153,3 +153,30 @@ Release 0.6.0 and the release's engine ran alternately, 0.6.0 first, on an other
 
 **The median rate is 25% higher,** and the ranges do not overlap. The depth rises with the step, so a faster start compounds. These runs therefore say nothing about the steady rate, for which [separate machines](#default-settings) showed no gain.
 **The costs** are 8% more bytes for each update, and a median read that takes 12 ms longer, on a machine that is busier. No run dropped a visit.
+
+### Under churn
+
+Both releases ran the new release's `fleet-churn.json` at depth 256 for 240 s, and its `summarize_computing` read the events of both.
+
+| | `cd6ee57b` | `9a23e740` |
+|---|---|---|
+| The machine's wait for its host, core-seconds | 39, 5, 8 | 7, 45, 7 |
+| **From 60 to 240 s** | | |
+| Sites computing | 107.1, 106.8, 116.1 | 218.3, 217.2, 215.4 |
+| Updates a second | 6.2, 6.2, 6.7 | 12.2, 12.0, 11.9 |
+| Mean age | 248, 251, 240 | 263, 265, 263 |
+| A finished result waits for the token, s | 27.0, 24.4, 22.4 | 3.7, 3.7, 4.0 |
+| The longest slot, s | 22.6, 12.3, 14.8 | 5.9, 4.4, 4.4 |
+| Regenerations of the token | 1, 0, 0 | 1, 1, **3** |
+| Links for each update | 1.3, 1.3, 1.3 | 3.0, 2.9, 2.8 |
+| **The whole run** | | |
+| Dropped visits, % | 1.2, 1.7, 1.5 | 0.9, 0.8, 0.8 |
+| MB for each update | 6.6, 7.1, 6.4 | 6.1, 6.4, 6.4 |
+| Core-seconds for each update | 3.2, 3.0, 2.9 | 1.9, 2.0, 2.0 |
+| Memory, GB | 53, 58, 59 | **72, 71, 71** |
+| Read median, ms; p99, s | 105, 103, 104; 1.2, 0.9, 1.0 | 113, 127, 122; 0.7, 1.0, 0.8 |
+| Reads without a response; refused, of about 2,390 | 87, 87, 87; 3, 3, 3 | 87, 87, 87; 3, 3, 3 |
+| Updates without `saved`, by receiver: running; isolated or stopped | not reported | 0, 0, 0; 1, 1, 3 |
+
+**Twice as many sites compute.** The costs are a quarter more memory and more regenerations, and neither was examined. The failed reads are equally many in every run, so they probably follow the scenario's faults.
+[An earlier series](ready-sites-first.md#results) had 226 to 231 sites at `4d47fc66`, against 120 to 139. Both releases are lower now, so these runs cannot say whether the later fixes cost the 5%.
